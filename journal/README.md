@@ -25,7 +25,6 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Failover](failover.md): one new target with no coordinator, and Raft without its clock.
 - [Health](health.md): one judgement for a node that is lossy, distant, starved or slow.
 - [Silence](silence.md): a calm cluster gives up on a mute peer sooner.
-- [Unanswered relays](unanswered-relays.md): it gives up sooner still if a request is waiting.
 - [Failure domains](failure-domains.md): joint consensus keeps every quorum on two nodes and in two racks.
 - [Catch-up by version](catch-up-by-version.md): one mechanism for catch-up, rebuild and damage.
 - [Forgotten epochs](bugs/L62-too-many-elections.md): a replica that can no longer be checked is set aside.
@@ -90,6 +89,9 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Prefetching](prefetching.md) what a message needs of its volume.
 - [Few, full threads](few-full-threads.md): shards share a thread while their load is light.
 - [Spaced turns](spaced-turns.md): a busy shard leaves gaps between its looks at the network.
+- [Spinning](spinning.md) for one busy disk, and for no other load.
+- [I/O threads](io-threads.md): a full agent lends its connections to them.
+- [The drain's p99](the-drains-p99.md): the stages of a write, their roofline, and what did not help.
 - [A profile-guided build](guided-build.md): what it gains, and how every release build gets it.
 - [What a request costs](wake-ups.md): wake-ups, spinning, and why the CPU was not halved.
 - [Redialling](redialling.md): telling a broken path from a busy peer.
@@ -146,7 +148,6 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Metrics, search and evacuation](fleet-tools-for-watching.md): a path of their own, a bounded scan, and no state.
 - [Clients that leave](clients-that-leave.md): their last writes go first, unless those are held.
 - [OpenStack](openstack.md): a VM's first connection on another host offers all of its disks.
-- [Kubernetes](kubernetes.md): the driver is its own attacher, and never lifts a hold.
 - [Block devices](block-devices.md): the kernel is one more client, and keeps the only record.
 - [A local cluster](local-cluster.md): hundreds of real processes on one machine.
 - [Who is busy](top.md): agents meter each disk, and are asked only when someone looks.

@@ -33,7 +33,7 @@ The second row ran first in each round, and its 33 ms was the machine's first ru
 - Shards share a thread while their shares add up to 0.45, which is less than the drain's. Packing buys CPU with latency at every load, and the p99 comes first. So it is done only where there is time to spare.
 - A guest's epoll is registered in its host's, so a shard that runs alone pays nothing.
 - A thread that works for nine tenths of 2 ms sends all its guests home. Every 50 ms a guest's own thread fetches it if it is kept waiting.
-- A thread spins only for a few clients. Otherwise the peak takes all twelve cores, 200 µs a request, however short its turns become.
+- A thread [spins](spinning.md) only for a few clients. Otherwise the peak takes all twelve cores, 200 µs a request, however short its turns become.
 - A thread that is too busy to share [spaces its turns](spaced-turns.md).
 
 The other rows differ only in the constants of `node/threads/packing.rs`, and in one sleep.

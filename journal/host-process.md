@@ -25,7 +25,7 @@ without. That is within the noise, so it was not kept.
 
 ## Decision
 
-One thread does NBD, the protocol and the network, with no hand-off for any request. Two more sleep: one does [all that touches a file](the-tail.md), and one serves metrics.
+One thread does NBD, the protocol and the network, with no hand-off for any request until it is [full of large ones](io-threads.md). Two more sleep: one does [all that touches a file](the-tail.md), and one serves metrics.
 
 The NBD server is our own.
 The protocol's two decoders are pure functions of bytes, in about 500 lines with their replies. That

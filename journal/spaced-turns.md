@@ -65,11 +65,33 @@ Each of these changes is by itself, in one binary with switches, for 7 or 8 s. I
 None was kept. What lowers the p99 beyond the noise pays for it in CPU, at about 1.3% for 0.1 ms. **A p99 of 2.2 ms at 4,500 IOPS for each core is missed.**
 It needs over a tenth of the work removed. The largest parts left, in µs of a request's 230: agents 87, io_uring's workers 21, AES 12, and allocating the cold log's new space 6.
 
+### After 0.3.0
+
+The same stamps, without gaps, in runs of 10 s. Most had 0.1 to 2% of steal, and the starred ones a spell of it.
+
+| | Write p50, ms | Write p99, ms | IOPS for each busy core |
+| --- | --- | --- | --- |
+| `peak.toml`: 0.3.0, with gaps of 400 µs | 1.6, 2.0* | 2.9, 9.4* | 4,424, 3,798* |
+| No gaps | 0.99, 1.15* | 3.0, 9.2* | 3,584, 3,427* |
+| And exact timeouts | 0.90 | 2.6 | 3,618 |
+| Or 128 KiB of large messages a turn | 0.99 | 5.3 | 3,588 |
+| Or workers on any CPU | 0.98 | 3.2 | 3,579 |
+| Or no deferred copies | 1.09 | 4.5* | 3,474 |
+| `peak-bursts.toml`: 0.3.0 | 1.8 | 779 | 4,206 |
+| No gaps | 1.0 | 196 | 3,648 |
+
+Without gaps the shards are busy for 66 to 91% of the time, in turns of about 95 µs. A write spends 870 µs between its agent's turns, of which only 80 are wake-ups, and 230 are waits for other turns.
+The four busiest shards of twelve have over half of the tail. So no gaps at all nearly halve the p50, hardly move the p99, and cost a sixth more CPU.
+They matter to a disk that bursts at QEMU's depth of 16, which needs a mean under 1 ms. It is then still about a fifth short.
+
 ## Decision
 
-The gap grows to 400 µs while a thread that serves many works for over 0.45 of its time. It ends early for no message, but a drive is heard at once, and work that is due is never put off.
+The gap grows to 200 µs while a thread works for over 0.45 of its time. It ends early for no message, but a drive is heard at once, and work that is due is never put off.
 
-This is a trade. At the peak it saves about a tenth of the CPU, nearly doubles the p50, and adds 0.7 ms to the p99. Lighter loads, and a few deep clients, have no gaps.
+There is none for 10 ms after a shard has seen six requests of one disk in a turn, or six entries that are not committed. Nor is there while it [spins](spinning.md).
+
+This is a trade. In the runs above, 200 µs had the p99 of no gaps for a tenth less CPU. Against 400 µs, as in 0.3.0, it took 0.45 ms off the p99 for 6% more. Lighter loads have no gaps.
+**Half of the peak's p50 and p99 for no more CPU is missed.**
 
 ## What went wrong
 

@@ -39,10 +39,14 @@ pub struct Config {
     /// folder. Turn it on for hosts that run KubeVirt (journal/kubernetes.md).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kubelet: Option<PathBuf>,
-    /// The longest wait that it spins through, while all of its waits are short. The default is
-    /// 200, and with 0 it always sleeps.
+    /// The longest wait that it spins through, while it serves one busy disk. The default is
+    /// 600, and with 0 it always sleeps.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub spin_us: Option<u16>,
+    /// How many more threads may encrypt and move large requests, while the agent's own would be full.
+    /// The default is one for every four CPUs, and at most four.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub io_threads: Option<u8>,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -60,6 +64,11 @@ pub enum ConfigError {
 }
 
 impl Config {
+    pub(crate) fn io_threads(&self) -> usize {
+        let cpus = || std::thread::available_parallelism().map_or(1, usize::from);
+        self.io_threads.map_or_else(|| (cpus() / 4).min(4), usize::from)
+    }
+
     pub fn check(&self) -> Result<(), ConfigError> {
         if self.controllers.is_empty() {
             Err(ConfigError::NoControllers)

@@ -80,6 +80,12 @@ impl Framer {
         }
     }
 
+    /// Puts the other's messages after these. None of them may have been taken in part.
+    pub fn append(&mut self, mut later: Self) {
+        self.queue.append(&mut later.queue);
+        self.queued_bytes += later.queued_bytes;
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }
@@ -150,6 +156,11 @@ pub(crate) struct Deframer {
 impl Deframer {
     pub fn for_connection() -> Self {
         Self { awaits_greeting: true, ..Self::default() }
+    }
+
+    /// Whether the next message's bulk has begun to come.
+    pub fn has_bulk(&self) -> bool {
+        !self.bulk.is_empty()
     }
 
     /// Delivers each message's frame, with the bulk that came ahead of it.

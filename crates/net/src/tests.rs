@@ -2,6 +2,7 @@
 
 mod credentials;
 mod flow;
+mod lending;
 mod links;
 mod records;
 mod refusals;

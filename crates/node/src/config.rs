@@ -36,8 +36,8 @@ pub struct Config {
     /// and is not kept waiting there (journal/the-wide-peak.md).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cpus: Vec<usize>,
-    /// The longest wait that a shard spins through, while all of its waits are short. The default is
-    /// 200, and with 0 it always sleeps.
+    /// The longest wait that a shard spins through, while it serves one busy disk. The default is
+    /// 600, and with 0 it always sleeps.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub spin_us: Option<u16>,
     /// The folder with `ca.pem`, `cert.pem` and `key.pem`. It must be writable, for renewals.

@@ -10,6 +10,7 @@ mod bookmark;
 mod catalog_marks;
 mod config;
 mod cpu_clock;
+mod deep_queues;
 mod deposits;
 mod disk_id;
 mod driver;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use baton_core::agent::{self, Agent, Standing};
 use baton_daemon::ClusterVersion;
-use baton_net::{Credentials, Directory, Endpoint, NEVER, Place, Poller};
+use baton_net::{Awaited, Credentials, Directory, Endpoint, NEVER, Place, Poller};
 use baton_proto::admin::{AdminMessage, Command, Done, Whereabouts};
 use baton_proto::limits::PAUSED_GUESTS_MAX;
 use baton_proto::{Generation, HostId, Link, Message, Party, Time, Version};
@@ -73,6 +73,7 @@ impl Server {
         let directory = Directory::open(config.data.join("directory"));
         let place = Place { address: config.address, listen: None, shard: 0 };
         let mut endpoint = Endpoint::new(poll.registry(), credentials, place)?;
+        endpoint.allow_io_threads(config.io_threads())?;
         endpoint.follow(version.clone());
         endpoint.join(directory.clone(), &config.controllers);
 
@@ -287,8 +288,10 @@ impl Server {
         };
         let deadline = deadline.min(self.frontend.poll_timeout()).min(self.libvirt.poll_timeout());
         let deadline = self.leaving.as_ref().map_or(deadline, |it| deadline.min(it.poll_timeout()));
+        let is_idle = self.agent.stats().window_bytes == 0;
+        let awaited = if is_idle { Awaited::Client } else { Awaited::Member };
         // After a pause, news of clients that have gone must come before their input is read.
-        self.poll.wait(&mut self.events, deadline)?;
+        self.poll.wait(&mut self.events, deadline, awaited)?;
         baton_proto::prefetch(self);
         let mut is_woken = false;
         for event in &self.events {

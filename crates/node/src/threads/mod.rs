@@ -43,7 +43,8 @@ pub trait Turns {
     /// Waits until `end` for its drives alone, and returns whether they have finished something.
     fn await_drives(&mut self, end: Time) -> io::Result<bool>;
 
-    fn serves_many(&self) -> bool;
+    /// Whether a client waits for answers before it asks for more, so that a gap would slow it down.
+    fn is_awaited(&self, now: Time) -> bool;
 
     /// Returns when the next is due, even with no event.
     fn turn(&mut self) -> Result<Time, Error>;
@@ -105,7 +106,9 @@ impl<T: Turns> Threads<T> {
         let mut spacing = Spacing::default();
         loop {
             let deadline = guests.iter().map(|guest| guest.due).fold(due, Time::min);
-            let gap_end = spacing.gap_end(now(), deadline).filter(|_| guests.is_empty());
+            let idle_at = now();
+            let gap_end = spacing.gap_end(idle_at, deadline);
+            let gap_end = gap_end.filter(|_| guests.is_empty() && !own.is_awaited(idle_at));
             let is_in_gap = gap_end.map_or(Ok(false), |end| own.await_drives(end))?;
             let has_events = is_in_gap
                 || own.wait(deadline, |index| {
@@ -132,7 +135,7 @@ impl<T: Turns> Threads<T> {
                 guests.drain(..).for_each(|guest| self.send_home(thread, guest.index));
             }
             let Some(share) = load.take_share() else { continue };
-            spacing.note_share(share, own.serves_many());
+            spacing.note_share(share);
             if let Some(other) = lock(&self.packing).report(thread, share) {
                 return Ok(other);
             }

@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 
-use baton_net::Poller;
+use baton_net::{Awaited, Poller};
 use mio::{Events, Waker};
 
 use super::*;
@@ -18,7 +18,7 @@ impl Turns for Jobs {
 
     fn wait(&mut self, deadline: Time, guest: impl FnMut(usize)) -> io::Result<bool> {
         let mut events = Events::with_capacity(8);
-        self.0.wait(&mut events, deadline)?;
+        self.0.wait(&mut events, deadline, Awaited::Member)?;
         let tokens = || events.iter().map(|event| event.token().0);
         tokens().filter(|&token| token < FIRST_TOKEN).for_each(guest);
         Ok(tokens().any(|token| token == FIRST_TOKEN))
@@ -28,8 +28,8 @@ impl Turns for Jobs {
         unreachable!("it serves one client")
     }
 
-    fn serves_many(&self) -> bool {
-        self.0.serves_many()
+    fn is_awaited(&self, _: Time) -> bool {
+        true
     }
 
     fn turn(&mut self) -> Result<Time, Error> {
