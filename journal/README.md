@@ -97,6 +97,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Redialling](redialling.md): telling a broken path from a busy peer.
 - [The host's process](host-process.md): one thread for NBD, the protocol and the network.
 - [A node's memory](node-memory.md): why it takes huge pages, ahead of need, and gives nothing back.
+- [vhost-user-blk](vhost-user-blk.md): a second front end, whose connections outlive the agent.
 - [Handing an agent's connections to its successor](handover.md), so that an upgrade pauses no guest.
 - [The order of a disk's writes](order-of-writes.md).
 - [Turns on late shards and very long links](making-up-turns.md).

@@ -11,19 +11,49 @@ use crate::words;
 /// The most disks in one attachment.
 pub const DISKS_MAX: usize = 32;
 
-/// Each volume's NBD URI: `nbd+unix:///VOLUME?socket=PATH`.
+/// Each volume's NBD URI: `nbd+unix:///VOLUME?socket=PATH`. With vhost-user-blk, the path of its socket.
 pub type Exports = BTreeMap<String, String>;
 
 pub fn uri(volume: &str, socket: &str) -> String {
     format!("nbd+unix:///{volume}?socket={socket}")
 }
 
-/// The path of the socket in an export's URI.
-pub fn socket_of(uri: &str) -> Option<&str> {
-    uri.split_once("?socket=").map(|(_, socket)| socket)
+/// The path of an export's socket.
+pub fn socket_of(export: &str) -> Option<&str> {
+    let in_uri = export.split_once("?socket=").map(|(_, socket)| socket);
+    in_uri.or(export.starts_with('/').then_some(export))
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+words! {
+    /// How a hypervisor reaches an attachment's disks.
+    #[derive(Default)]
+    FrontEnd {
+        #[default]
+        Nbd = "nbd",
+        /// It needs cluster version 21, and a guest whose memory is shared.
+        VhostUserBlk = "vhost-user-blk",
+    }
+}
+
+impl FrontEnd {
+    fn is_nbd(&self) -> bool {
+        *self == Self::Nbd
+    }
+}
+
+impl From<FrontEnd> for baton_proto::FrontEnd {
+    fn from(it: FrontEnd) -> Self {
+        if it.is_nbd() { Self::Nbd } else { Self::VhostUserBlk }
+    }
+}
+
+impl From<baton_proto::FrontEnd> for FrontEnd {
+    fn from(it: baton_proto::FrontEnd) -> Self {
+        if it == Self::Nbd.into() { Self::Nbd } else { Self::VhostUserBlk }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewAttachment {
     /// The VM's name.
@@ -31,6 +61,9 @@ pub struct NewAttachment {
     pub host: String,
     /// The first is the lead volume.
     pub volumes: Vec<String>,
+    /// It stays for the attachment's life, through its migrations.
+    #[serde(default, skip_serializing_if = "FrontEnd::is_nbd")]
+    pub front_end: FrontEnd,
 }
 
 /// One VM's volumes on one host.
@@ -56,7 +89,9 @@ pub struct Attachment {
     /// room. A volume that was attached before cluster version 21 has none.
     #[serde(default)]
     pub discard_granularities: BTreeMap<String, u32>,
-    /// Each volume's NBD URI on `host`.
+    #[serde(default)]
+    pub front_end: FrontEnd,
+    /// Each volume's NBD URI on `host`, or the path of its vhost-user socket.
     #[schema(value_type = BTreeMap<String, String>)]
     pub exports: Exports,
     /// The migration that is open, or switched and not yet finished.

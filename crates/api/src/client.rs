@@ -289,8 +289,12 @@ impl Client {
         volumes: &[impl AsRef<str>],
     ) -> Result<Attachment, Error> {
         let volumes = volumes.iter().map(|volume| volume.as_ref().to_owned()).collect();
-        let new = NewAttachment { name: name.to_owned(), host: host.to_owned(), volumes };
-        self.post("attachments", &new).await
+        let (name, host) = (name.to_owned(), host.to_owned());
+        self.create_attachment(&NewAttachment { name, host, volumes, ..Default::default() }).await
+    }
+
+    pub async fn create_attachment(&self, new: &NewAttachment) -> Result<Attachment, Error> {
+        self.post("attachments", new).await
     }
 
     pub async fn attachment(&self, name: &str) -> Result<Attachment, Error> {

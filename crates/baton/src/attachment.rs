@@ -1,9 +1,9 @@
 //! `baton attachment`
 
-use baton_api::{Attachment, Client, Code, Connection, Meant, NewConnection};
+use baton_api::{Attachment, Client, Code, Connection, Meant, NewAttachment, NewConnection};
 
 use crate::error::Error;
-use crate::hypervisor::{self, Dialect};
+use crate::hypervisor::{self, Dialect, FrontEnd};
 use crate::output::{Output, Row, fields, or_dash};
 use crate::remote::{Remote, if_found};
 
@@ -35,6 +35,12 @@ enum Verb {
         /// The first is the lead volume, which stays for the attachment's life
         #[arg(required = true, value_delimiter = ',')]
         volumes: Vec<String>,
+        /// How the hypervisor reaches the disks
+        //
+        // vhost-user-blk lifts NBD's cap of 16 requests in flight on a disk. It is not the default since it needs
+        // shared memory, and rules out post-copy and LUKS. Choose it for busy disks (journal/vhost-user-blk.md).
+        #[arg(long, default_value = "nbd")]
+        front_end: FrontEnd,
     },
     /// List every attachment
     #[command(alias = "ls")]
@@ -86,8 +92,9 @@ impl Attachments {
 impl Verb {
     async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
         match self {
-            Self::Create { name, host, volumes } => {
-                out.show(&api.attach(&name, &host, &volumes).await?, describe)
+            Self::Create { name, host, volumes, front_end } => {
+                let new = NewAttachment { name, host, volumes, front_end: front_end.into() };
+                out.show(&api.create_attachment(&new).await?, describe)
             }
             Self::List => out.list(api.all::<Attachment>().await?),
             Self::Show { name, only, encryption } => {

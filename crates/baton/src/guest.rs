@@ -86,7 +86,7 @@ impl Options {
         }
     }
 
-    /// `None` if no guest is named.
+    /// `None` if no guest is named, or it need not be told.
     pub async fn find<'a>(
         self,
         api: &'a Client,
@@ -101,6 +101,10 @@ impl Options {
         let vm = api.attachment(volume.attachment.as_ref().ok_or_else(unattached)?).await?;
         if let Some(id) = vm.migration {
             return Err(Error::Conflict(format!("repeat this once migration {id} has ended")));
+        }
+        // Its agent tells such a guest by itself.
+        if vm.front_end == baton_api::FrontEnd::VhostUserBlk {
+            return Ok(None);
         }
         // Each generation has its own socket. QEMU may reach that folder by another path.
         let socket = vm.exports.get(name).and_then(|uri| Path::new(socket_of(uri)?).file_name());

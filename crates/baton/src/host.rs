@@ -57,6 +57,13 @@ enum Verb {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// For an agent: keep its guests' vhost-user connections open while it restarts
+    #[command(name = baton_host::vhost_user::RELAY_VERB, hide = true)]
+    Relay {
+        /// It is no child of the agent any more
+        #[arg(long = baton_host::vhost_user::DETACHED_FLAG)]
+        is_detached: bool,
+    },
     #[command(flatten)]
     Process(role::Verb),
 }
@@ -77,6 +84,7 @@ impl Hosts {
                 let config = role::load_config(&config).map_err(Error::Role)?;
                 baton_host::restart(&config).map_err(|error| Error::Role(error.into()))
             }
+            Verb::Relay { is_detached } => Ok(baton_host::vhost_user::run_relay(is_detached)?),
             Verb::Process(verb) => verb.run(Role::Host),
         }
     }

@@ -9,6 +9,15 @@ use crate::error::Error;
 const RECONNECT_DELAY_S: u32 = 30;
 /// The PCI address of slot 0. The lower ones are left to the guest's other devices.
 const FIRST_ADDRESS: u32 = 8;
+/// Both ends of a migration must have the same, so this must never change. QEMU's own choice would go by the CPUs.
+const QUEUES: u32 = 4;
+/// How often QEMU dials a vhost-user socket that has closed.
+const REDIAL_S: u32 = 1;
+const SHARED_MEMORY: &str = "\
+The guest's memory must be shared. For a guest of 4G, give QEMU
+  -m 4G -object memory-backend-memfd,id=ram,size=4G,share=on -machine memory-backend=ram
+or give the domain
+  <memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>";
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Dialect {
@@ -16,6 +25,23 @@ pub enum Dialect {
     Qemu,
     /// <disk> elements for a domain's <devices>
     Libvirt,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum FrontEnd {
+    /// Works with any guest. QEMU keeps at most 16 requests in flight on a disk
+    Nbd,
+    /// Has no such cap, but needs the guest's memory to be shared
+    VhostUserBlk,
+}
+
+impl From<FrontEnd> for baton_api::FrontEnd {
+    fn from(it: FrontEnd) -> Self {
+        match it {
+            FrontEnd::Nbd => Self::Nbd,
+            FrontEnd::VhostUserBlk => Self::VhostUserBlk,
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -27,6 +53,12 @@ pub struct Encryption {
 
 impl Encryption {
     fn check(&self, vm: &Attachment) -> Result<(), Error> {
+        if vm.front_end == baton_api::FrontEnd::VhostUserBlk && !self.luks.is_empty() {
+            return Err(Error::Usage(
+                "--luks needs the front end nbd: with vhost-user-blk, no data passes through QEMU"
+                    .into(),
+            ));
+        }
         for given in &self.luks {
             let (volume, secret) =
                 given.split_once('=').map_or((None, &**given), |it| (Some(it.0), it.1));
@@ -52,6 +84,7 @@ impl Encryption {
 pub struct Disk<'a> {
     volume: &'a str,
     socket: &'a str,
+    is_vhost_user: bool,
     slot: u8,
     serial: Option<&'a str>,
     /// libvirt is not told it, since before 9.7 that makes a domain fail validation.
@@ -71,6 +104,7 @@ pub fn disks<'a>(
         Some(Disk {
             volume,
             socket: socket_of(exports.get(volume)?)?,
+            is_vhost_user: vm.front_end == baton_api::FrontEnd::VhostUserBlk,
             slot,
             serial,
             discard_granularity: vm.discard_granularities.get(volume).copied(),
@@ -85,16 +119,22 @@ pub fn disks<'a>(
 pub fn advice(disks: &[Disk]) -> String {
     let [qemu, libvirt] = [Dialect::Qemu, Dialect::Libvirt].map(|dialect| dialect.spell(disks));
     let indent = |text: String| text.replace('\n', "\n  ");
-    format!("QEMU options:\n  {}\n\nlibvirt XML:\n  {}", indent(qemu), indent(libvirt))
+    let memory = disks.iter().any(|it| it.is_vhost_user).then(|| format!("\n\n{SHARED_MEMORY}"));
+    let memory = memory.unwrap_or_default();
+    format!("QEMU options:\n  {}\n\nlibvirt XML:\n  {}{memory}", indent(qemu), indent(libvirt))
 }
 
 impl Dialect {
     pub fn spell(self, disks: &[Disk]) -> String {
-        let spell = match self {
-            Self::Qemu => qemu,
-            Self::Libvirt => libvirt,
-        };
-        let disks = disks.iter().map(|disk| spell(&device(disk.slot.into()), disk));
+        let disks = disks.iter().map(|disk| {
+            let spell = match (self, disk.is_vhost_user) {
+                (Self::Qemu, false) => qemu,
+                (Self::Qemu, true) => qemu_vhost_user,
+                (Self::Libvirt, false) => libvirt,
+                (Self::Libvirt, true) => libvirt_vhost_user,
+            };
+            spell(&device(disk.slot.into()), disk)
+        });
         disks.collect::<Vec<_>>().join("\n")
     }
 }
@@ -102,7 +142,7 @@ impl Dialect {
 /// A migration matches devices by their addresses alone, so none may be left to QEMU's choice.
 fn qemu(
     device: &str,
-    Disk { volume, socket, slot, serial, discard_granularity, secret }: &Disk,
+    Disk { volume, socket, slot, serial, discard_granularity, secret, .. }: &Disk,
 ) -> String {
     let discards =
         discard_granularity.map(|it| format!(",discard_granularity={it}")).unwrap_or_default();
@@ -128,7 +168,7 @@ fn libvirt(device: &str, Disk { volume, socket, serial, secret, .. }: &Disk) -> 
     };
     let luks = secret.map(luks).unwrap_or_default();
     let serial = serial.map(|it| format!("\n  <serial>{it}</serial>")).unwrap_or_default();
-    let socket = socket.replace('&', "&amp;").replace('<', "&lt;").replace('\'', "&apos;");
+    let socket = in_xml(socket);
     format!(
         "<disk type='network' device='disk'>
   <driver name='qemu' type='raw' cache='none' discard='unmap' error_policy='stop'/>
@@ -139,6 +179,32 @@ fn libvirt(device: &str, Disk { volume, socket, serial, secret, .. }: &Disk) -> 
   <target dev='{device}' bus='virtio'/>{serial}
 </disk>"
     )
+}
+
+fn qemu_vhost_user(device: &str, Disk { socket, slot, .. }: &Disk) -> String {
+    let (address, socket) = (FIRST_ADDRESS + u32::from(*slot), socket.replace(',', ",,"));
+    format!(
+        "-chardev socket,id={device}-socket,path={socket},reconnect={REDIAL_S}\n\
+         -device vhost-user-blk-pci,chardev={device}-socket,id={device},addr={address:#x},num-queues={QUEUES}"
+    )
+}
+
+/// The agent tells the guest its serial.
+fn libvirt_vhost_user(device: &str, Disk { socket, .. }: &Disk) -> String {
+    let socket = in_xml(socket);
+    format!(
+        "<disk type='vhostuser' device='disk'>
+  <driver name='qemu' type='raw' queues='{QUEUES}'/>
+  <source type='unix' path='{socket}'>
+    <reconnect enabled='yes' timeout='{REDIAL_S}'/>
+  </source>
+  <target dev='{device}' bus='virtio'/>
+</disk>"
+    )
+}
+
+fn in_xml(text: &str) -> String {
+    text.replace('&', "&amp;").replace('<', "&lt;").replace('\'', "&apos;")
 }
 
 /// vda to vdz, then vdaa, as Linux counts.
@@ -164,6 +230,7 @@ mod tests {
         let disks = [Disk {
             volume: "root",
             socket: "/a,b/it's.sock",
+            is_vhost_user: false,
             slot: 0,
             serial: None,
             discard_granularity: None,

@@ -61,6 +61,7 @@ pub enum Order {
         vm: usize,
         class: usize,
         per_s: f64,
+        volumes: Vec<String>,
         place: Place,
     },
     /// Write a class's images, one to each of these exports.
@@ -123,7 +124,7 @@ pub enum Step {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Place {
     pub host: usize,
-    /// Each disk's NBD URI.
+    /// Each disk's NBD URI, or the path of its vhost-user socket.
     pub exports: Vec<String>,
 }
 

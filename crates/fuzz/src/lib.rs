@@ -6,6 +6,7 @@ pub mod journal;
 pub mod nbd;
 pub mod shard;
 mod trio;
+pub mod vhost_user;
 pub mod wire;
 
 pub struct Target {
@@ -20,3 +21,5 @@ pub const WIRE: Target = Target { name: "wire", run: wire::run, samples: wire::s
 pub const SHARD: Target = Target { name: "shard", run: shard::run, samples: shard::samples };
 pub const JOURNAL: Target =
     Target { name: "journal", run: journal::run, samples: journal::samples };
+pub const VHOST_USER: Target =
+    Target { name: "vhost_user", run: vhost_user::run, samples: vhost_user::samples };

@@ -84,6 +84,7 @@ fn agent() -> Agent {
         limits,
         limits_version: 0,
         salvages: 0,
+        vhost_user: Default::default(),
     }];
     let mut agent = Agent::new(0, Time(0));
     let export = Export {

@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::Path;
 
-use baton_fuzz::{JOURNAL, NBD, SHARD, Target, WIRE};
+use baton_fuzz::{JOURNAL, NBD, SHARD, Target, VHOST_USER, WIRE};
 use baton_sim::Dice;
 
 fn smoke(target: &Target, edited: usize) {
@@ -44,4 +44,9 @@ fn no_message_crashes_a_shard_and_no_host_touches_anothers_volume() {
 #[test]
 fn a_damaged_journal_is_refused_or_yields_only_what_was_written() {
     smoke(&JOURNAL, 1500);
+}
+
+#[test]
+fn no_ring_or_message_crashes_an_agent_or_has_it_write_a_page_unlogged() {
+    smoke(&VHOST_USER, 3000);
 }

@@ -4,7 +4,7 @@
 //! Any call to a file system may wait for a busy disk. So they are all made on a thread of their
 //! own, and no I/O waits for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
@@ -17,7 +17,7 @@ use mio::net::UnixListener;
 use tracing::{info, warn};
 
 use crate::slots::Slots;
-use crate::sockets::{FileId, Sockets};
+use crate::sockets::{FileId, Purpose, Sockets};
 
 /// How long a change that nobody awaits may wait to share a flush. The disk may be a node's too.
 const SAVE_DELAY_MAX: Duration = Duration::from_millis(500);
@@ -30,7 +30,7 @@ pub type Revision = u64;
 
 pub enum News {
     /// It comes before the `Saved` of the change that made the export. It replaces any earlier one.
-    Listening(Generation, UnixListener),
+    Listening(Purpose, UnixListener),
     /// All changes up to this one have been saved, or could not be.
     Saved(Revision, io::Result<()>),
 }
@@ -68,7 +68,7 @@ impl Archive {
         let mut writer =
             Writer { slots, sockets, bound, exports, unsaved_since, is_in_both, directory, outbox };
         for export in &saved {
-            if let Err(error) = writer.listen(export.grant.generation) {
+            if let Err(error) = writer.listen_for(export) {
                 warn!(attachment = export.attachment, %error, "an export has no socket yet");
             }
             writer.exports.insert(export.grant.generation, export.clone());
@@ -104,8 +104,8 @@ impl Archive {
 struct Writer {
     slots: Slots,
     sockets: Sockets,
-    /// The socket that each export was given, unless it has gone and can't be made again.
-    bound: BTreeMap<Generation, FileId>,
+    /// The sockets that exports were given, but for those that have gone and can't be made again.
+    bound: BTreeMap<Purpose, FileId>,
     exports: BTreeMap<Generation, Export>,
     unsaved_since: Option<Instant>,
     /// Both slots are known to have the latest save.
@@ -150,11 +150,20 @@ impl Writer {
 
     fn apply(&mut self, Change { generation, export, awaited }: Change) -> io::Result<()> {
         let is_new = export.is_some() && !self.exports.contains_key(&generation);
-        let needs_socket = is_new || (awaited.is_some() && !self.has_socket(generation));
-        // The agent serves the export even so, and each round tries its socket again.
-        let listening = if needs_socket { self.listen(generation) } else { Ok(()) };
+        // The agent serves the export even so, and each round tries its sockets again.
+        let listening = export
+            .iter()
+            .filter(|_| is_new || awaited.is_some())
+            .try_for_each(|it| self.listen_for(it));
         if self.exports.get(&generation) == export.as_ref() {
             return listening;
+        }
+        let needed = export.as_ref().map_or(Vec::new(), Purpose::all_of);
+        for old in self.exports.get(&generation).map_or(Vec::new(), Purpose::all_of) {
+            if old.generation().is_some() && !needed.contains(&old) {
+                self.sockets.unlink(old);
+                self.bound.remove(&old);
+            }
         }
         if let Some(export) = export {
             if is_new {
@@ -162,8 +171,6 @@ impl Writer {
             }
             self.exports.insert(generation, export);
         } else {
-            self.sockets.unlink(generation);
-            self.bound.remove(&generation);
             info!(%generation, "no longer exporting");
             self.exports.remove(&generation);
         }
@@ -178,32 +185,39 @@ impl Writer {
         }
     }
 
-    fn has_socket(&self, generation: Generation) -> bool {
-        self.bound.get(&generation).is_some_and(|it| self.sockets.file_at(generation) == Some(*it))
+    fn has_socket(&self, purpose: Purpose) -> bool {
+        self.bound.get(&purpose).is_some_and(|it| self.sockets.file_at(purpose) == Some(*it))
     }
 
     fn replace_lost_sockets(&mut self, wake: impl Fn()) {
-        let lost = self.exports.keys().copied().filter(|it| !self.has_socket(*it));
-        for generation in lost.collect::<Vec<_>>() {
-            let is_news = self.bound.remove(&generation).is_some();
-            match self.listen(generation) {
+        let lost =
+            self.exports.values().flat_map(Purpose::all_of).filter(|it| !self.has_socket(*it));
+        for purpose in BTreeSet::from_iter(lost) {
+            let is_news = self.bound.remove(&purpose).is_some();
+            match self.listen(purpose) {
                 Ok(()) => {
-                    warn!(%generation, "an export's socket had gone, and has been made again");
+                    warn!(?purpose, "an export's socket had gone, and has been made again");
                     wake();
                 }
-                Err(error) if is_news => warn!(%generation, %error, "an export's socket has gone"),
+                Err(error) if is_news => warn!(?purpose, %error, "an export's socket has gone"),
                 Err(_) => {}
             }
         }
     }
 
-    fn listen(&mut self, generation: Generation) -> io::Result<()> {
-        let listener = self.sockets.bind(generation).map_err(|error| {
-            let socket = self.sockets.path(generation);
+    /// Makes the sockets that it lacks.
+    fn listen_for(&mut self, export: &Export) -> io::Result<()> {
+        let mut needed = Purpose::all_of(export).into_iter();
+        needed.try_for_each(|it| if self.has_socket(it) { Ok(()) } else { self.listen(it) })
+    }
+
+    fn listen(&mut self, purpose: Purpose) -> io::Result<()> {
+        let listener = self.sockets.bind(purpose).map_err(|error| {
+            let socket = self.sockets.path(purpose);
             io::Error::new(error.kind(), format!("can't listen on {}: {error}", socket.display()))
         })?;
-        self.bound.extend(self.sockets.file_at(generation).map(|file| (generation, file)));
-        self.outbox.send(News::Listening(generation, listener)).ok();
+        self.bound.extend(self.sockets.file_at(purpose).map(|file| (purpose, file)));
+        self.outbox.send(News::Listening(purpose, listener)).ok();
         Ok(())
     }
 
@@ -276,7 +290,10 @@ mod tests {
 
         let (archive, saved) = open(folder.path());
         assert_eq!(saved, [export(2)]);
-        assert!(matches!(archive.poll_news(), Some(News::Listening(Generation(2), _))));
+        assert!(matches!(
+            archive.poll_news(),
+            Some(News::Listening(Purpose::Nbd(Generation(2)), _))
+        ));
     }
 
     #[test]

@@ -194,7 +194,7 @@ impl Exports {
         self.devices.iter_mut().for_each(Devices::take_in_reports);
         while let Some(news) = self.archive.poll_news() {
             match news {
-                News::Listening(generation, listener) => frontend.listen(generation, listener)?,
+                News::Listening(purpose, listener) => frontend.listen(purpose, listener)?,
                 News::Saved(revision, result) => self.handle_saved(revision, result),
             }
         }

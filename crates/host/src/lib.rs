@@ -1,4 +1,4 @@
-//! The host agent's process: NBD in, sessions out.
+//! The host agent's process: NBD or vhost-user in, sessions out.
 //!
 //! One thread does all I/O. It reads clients' requests (`frontend`), hands them to the protocol
 //! ([`baton_core::agent`]), and moves that one's messages ([`baton_net`]). The other threads sleep
@@ -20,10 +20,12 @@ mod metrics;
 mod monitor;
 pub mod nbd;
 mod redial;
+mod rights;
 mod server;
 mod slots;
 mod sockets;
 mod usage;
+pub mod vhost_user;
 mod volume_metrics;
 
 use std::io;

@@ -1,6 +1,7 @@
 //! Where the exports' sockets are, and who may open them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::fs::{self, DirBuilder, Permissions};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -8,8 +9,10 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown, symli
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use baton_proto::Generation;
+use baton_proto::admin::Export;
+use baton_proto::{Generation, vhost_user_socket};
 use mio::net::{UnixListener, UnixStream};
+use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::process::geteuid;
 
 /// What `sockaddr_un` has room for, less the longest name that we give a socket.
@@ -17,6 +20,40 @@ const FOLDER_BYTES_MAX: usize = 107 - "/g18446744073709551615.01234567.sock".len
 
 /// A file's device and inode.
 pub type FileId = (u64, u64);
+
+/// What a socket is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Purpose {
+    Nbd(Generation),
+    /// With the disk's slot.
+    VhostUser(Generation, u8),
+    /// For vhost-user's relays, which are the agent's own user's.
+    Relays,
+}
+
+impl From<Generation> for Purpose {
+    fn from(generation: Generation) -> Self {
+        Self::Nbd(generation)
+    }
+}
+
+impl Purpose {
+    /// The sockets that an export needs.
+    pub fn all_of(export: &Export) -> Vec<Self> {
+        let generation = export.grant.generation;
+        let disks = export.volumes.iter().flat_map(|it| &it.vhost_user.0);
+        let disks = disks.map(|it| Self::VhostUser(generation, it.slot));
+        let relays = disks.clone().take(1).map(|_| Self::Relays);
+        relays.chain(disks).chain([generation.into()]).collect()
+    }
+
+    pub fn generation(self) -> Option<Generation> {
+        match self {
+            Self::Nbd(generation) | Self::VhostUser(generation, _) => Some(generation),
+            Self::Relays => None,
+        }
+    }
+}
 
 #[derive(Clone)]
 pub struct Sockets {
@@ -27,9 +64,9 @@ pub struct Sockets {
     cluster: u32,
     group: Option<u32>,
     /// Shared by all clones.
-    bound: Arc<Mutex<BTreeSet<Generation>>>,
+    bound: Arc<Mutex<BTreeSet<Purpose>>>,
     /// Those that the agent's last process has handed over, until they are asked for.
-    inherited: Arc<Mutex<BTreeMap<Generation, UnixListener>>>,
+    inherited: Arc<Mutex<BTreeMap<Purpose, UnixListener>>>,
 }
 
 impl Sockets {
@@ -48,10 +85,10 @@ impl Sockets {
         let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
         for entry in fs::read_dir(folder)? {
             let path = entry?.path();
-            if let Some(generation) = this.generation_at(&path)
-                && UnixStream::connect(this.path(generation)).is_err_and(is_refused)
+            if let Some(purpose) = this.purpose_at(&path)
+                && UnixStream::connect(this.path(purpose)).is_err_and(is_refused)
             {
-                this.unlink(generation);
+                this.unlink(purpose);
             }
         }
         Ok(this)
@@ -59,8 +96,13 @@ impl Sockets {
 
     /// The same in every run, since a VM reconnects to it. Every cluster counts its generations from
     /// 1, so it has the cluster too: on another cluster's host it must lead to no disk.
-    pub fn path(&self, generation: Generation) -> PathBuf {
-        self.folder.join(format!("{generation}.{:08x}.sock", self.cluster))
+    pub fn path(&self, purpose: impl Into<Purpose>) -> PathBuf {
+        let name = |owner: &dyn Display| format!("{owner}.{:08x}.sock", self.cluster);
+        self.folder.join(match purpose.into() {
+            Purpose::Nbd(generation) => name(&generation),
+            Purpose::VhostUser(generation, slot) => vhost_user_socket(&name(&generation), slot),
+            Purpose::Relays => name(&"relays"),
+        })
     }
 
     /// The folder for the links to the exports' block devices.
@@ -80,6 +122,11 @@ impl Sockets {
 
     /// The generation whose socket or link this is, by whatever path its folder is reached.
     pub fn generation_at(&self, path: &Path) -> Option<Generation> {
+        self.purpose_at(path)?.generation()
+    }
+
+    /// A link counts as its generation's NBD socket.
+    fn purpose_at(&self, path: &Path) -> Option<Purpose> {
         let name = path.file_name()?.to_str()?;
         let (number, volume) = name.strip_prefix('g')?.split_once('.')?;
         let generation = Generation(number.parse().ok()?);
@@ -89,49 +136,63 @@ impl Sockets {
         let is_it = |ours: &PathBuf| {
             ours == path || ours.ends_with(name) && theirs.is_some() && folder(ours) == theirs
         };
-        [self.path(generation), self.link(generation, volume)]
-            .iter()
-            .any(is_it)
-            .then_some(generation)
+        let slot = name.rsplit_once(".v").and_then(|it| it.1.parse().ok());
+        let disk =
+            slot.map(|it| Purpose::VhostUser(generation, it)).filter(|it| is_it(&self.path(*it)));
+        let is_nbd = || [self.path(generation), self.link(generation, volume)].iter().any(is_it);
+        disk.or_else(|| is_nbd().then_some(generation.into()))
     }
 
     /// Each is what the next [`bind`](Self::bind) of its generation returns, if its file is still there.
     pub fn inherit(&self, listeners: BTreeMap<Generation, UnixListener>) {
-        *self.inherited.lock().expect("no holder panics") = listeners;
+        let listeners = listeners.into_iter().map(|(its, listener)| (its.into(), listener));
+        *self.inherited.lock().expect("no holder panics") = listeners.collect();
     }
 
-    pub fn bind(&self, generation: Generation) -> io::Result<UnixListener> {
+    pub fn bind(&self, purpose: impl Into<Purpose>) -> io::Result<UnixListener> {
         if !self.folder.exists() {
             make_folder(&self.home, self.group)?;
         }
-        let inherited = self.inherited.lock().expect("no holder panics").remove(&generation);
-        let listener = match inherited.filter(|_| self.file_at(generation).is_some()) {
+        let purpose = purpose.into();
+        let (path, is_public) = (self.path(purpose), purpose != Purpose::Relays);
+        let inherited = self.inherited.lock().expect("no holder panics").remove(&purpose);
+        let listener = match inherited.filter(|_| self.file_at(purpose).is_some()) {
             Some(listener) => listener,
             None => {
-                fs::remove_file(self.path(generation)).ok();
-                UnixListener::bind(self.path(generation))?
+                fs::remove_file(&path).ok();
+                if is_public { UnixListener::bind(&path)? } else { bind_for_packets(&path)? }
             }
         };
-        restrict(&self.path(generation), self.group, 0o660)?;
-        self.bound.lock().expect("no holder panics").insert(generation);
+        restrict(&path, self.group.filter(|_| is_public), 0o660)?;
+        self.bound.lock().expect("no holder panics").insert(purpose);
         Ok(listener)
     }
 
     /// It stays so if another program removes its file.
     pub fn is_bound(&self, generation: Generation) -> bool {
-        self.bound.lock().expect("no holder panics").contains(&generation)
+        self.bound.lock().expect("no holder panics").contains(&generation.into())
     }
 
-    /// What a client would find at the generation's path.
-    pub fn file_at(&self, generation: Generation) -> Option<FileId> {
-        fs::metadata(self.path(generation)).ok().map(|it| (it.dev(), it.ino()))
+    /// What a client would find at that path.
+    pub fn file_at(&self, purpose: impl Into<Purpose>) -> Option<FileId> {
+        fs::metadata(self.path(purpose)).ok().map(|it| (it.dev(), it.ino()))
     }
 
     /// A socket that stays behind refuses connections, and goes at the next start.
-    pub fn unlink(&self, generation: Generation) {
-        self.bound.lock().expect("no holder panics").remove(&generation);
-        fs::remove_file(self.path(generation)).ok();
+    pub fn unlink(&self, purpose: Purpose) {
+        self.bound.lock().expect("no holder panics").remove(&purpose);
+        fs::remove_file(self.path(purpose)).ok();
     }
+}
+
+/// Only the agent's own user can ever have connected.
+fn bind_for_packets(path: &Path) -> io::Result<UnixListener> {
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    let socket = net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, flags, None)?;
+    net::bind(&socket, &SocketAddrUnix::new(path)?)?;
+    restrict(path, None, 0o600)?;
+    net::listen(&socket, i32::MAX)?;
+    Ok(socket.into())
 }
 
 /// Returns the path by which clients are to reach it.

@@ -20,6 +20,7 @@ pub struct Errno(pub u32);
 impl Errno {
     /// The write came from an earlier owner.
     pub const PERM: Self = Self(1);
+    pub const IO: Self = Self(5);
     pub const INVAL: Self = Self(22);
     pub const NOSPC: Self = Self(28);
 }

@@ -770,6 +770,9 @@ pub struct ExportedVolume {
     pub limits_version: u64,
     /// How often it is known to have been salvaged. No target of an earlier history may serve it.
     pub salvages: u16,
+    /// `None` if it is served over NBD alone.
+    #[serde(default)]
+    pub vhost_user: crate::Since<21, Option<crate::VhostUserDisk>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

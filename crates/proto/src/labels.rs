@@ -101,6 +101,8 @@ pub struct GrantLabel {
     /// In bytes, as the guest is told it.
     #[serde(default)]
     pub discard_granularity: Since<21, Option<u32>>,
+    #[serde(default)]
+    pub front_end: Since<21, crate::FrontEnd>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -40,6 +40,8 @@ impl Version {
     pub const REWINDS: Self = Self(21);
     /// A disk is given a discard granularity when it is attached.
     pub const DISCARD_GRANULARITY: Self = Self(21);
+    /// An attachment can have that front end.
+    pub const VHOST_USER_BLK: Self = Self(21);
     /// A target can answer that a write has no room yet, and a host then parks it.
     pub const PARKED_WRITES: Self = Self(21);
     /// A store's sums have 64 bits.

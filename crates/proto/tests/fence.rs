@@ -207,6 +207,7 @@ fn a_new_owners_data_is_read_by_the_source_of_its_migration_and_no_other_former_
             migration,
             serial: Default::default(),
             discard_granularity: Default::default(),
+            front_end: Default::default(),
         };
         for record in [Record::LabelledOffer(label.clone().into()), Record::Claim(label.grant())] {
             let stamp = Stamp { epoch: Epoch(1), index: state.applied.index + 1 };

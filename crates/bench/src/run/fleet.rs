@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use baton_api::{Exports, MigrationState, NewVolume};
+use baton_api::{Exports, MigrationState, NewAttachment, NewVolume};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
@@ -170,12 +170,23 @@ impl Run {
             };
             let creations = vm.volumes.iter().enumerate().map(create);
             try_join_all(creations.map(|call| self.call("creating a volume", call))).await?;
-            let volumes: Vec<_> = vm.volumes.iter().map(|volume| &volume.name).collect();
-            let attach = api.attach(&vm.name, &self.stage.hosts[vm.host.get()], &volumes);
+            let new = NewAttachment {
+                name: vm.name.clone(),
+                host: self.stage.hosts[vm.host.get()].clone(),
+                volumes: vm.volumes.iter().map(|volume| volume.name.clone()).collect(),
+                front_end: self.workload.vms[vm.class].front_end,
+            };
+            let attach = api.create_attachment(&new);
             let place =
                 vm.place(vm.host.get(), &self.call("attaching a VM", attach).await?.exports)?;
             vm.socket.set(place.socket());
-            let boot = Order::Boot { vm: vm.id, class: vm.class, per_s: vm.per_s, place };
+            let boot = Order::Boot {
+                vm: vm.id,
+                class: vm.class,
+                per_s: vm.per_s,
+                volumes: new.volumes,
+                place,
+            };
             self.patiently("connecting a VM", self.workers.all()[vm.worker].order(boot))
                 .await
                 .map(drop)

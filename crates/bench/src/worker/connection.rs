@@ -1,18 +1,44 @@
-//! One NBD connection past its handshake, which never blocks.
+//! A VM's connection to one disk, by either front end. Once it is made, it never blocks.
 
-use std::collections::VecDeque;
-use std::io::{self, ErrorKind, Read, Write};
-use std::os::fd::AsRawFd;
-use std::os::unix::net::UnixStream;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
 
-use baton_nbd_client::wire::{REPLY_BYTES, Reply};
+use baton_nbd_client::Errno;
+use baton_vhost_client::{Answer, Device, Guest, Request, Shape};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
-use crate::history::Path;
+use super::nbd::Nbd;
+use crate::history::{Kind, Path};
+use crate::traffic::Access;
+use crate::workload::{Class, FrontEnd, MIB};
+
+/// Beyond a disk's depth: the probes of a move, and a zombie's requests.
+const SPARE_SLOTS: usize = 16;
+const QUEUE_SIZE_MAX: usize = 1024;
+
+pub enum Wire {
+    Nbd(Nbd),
+    VhostUser(Box<(Guest, Device)>),
+}
+
+impl Wire {
+    /// It blocks.
+    pub fn open(export: &str, class: &Class) -> io::Result<Self> {
+        if class.front_end == FrontEnd::Nbd {
+            return Nbd::open(export).map(Self::Nbd).map_err(io::Error::other);
+        }
+        let queue_size = (class.depth + SPARE_SLOTS).next_power_of_two().min(QUEUE_SIZE_MAX) as u16;
+        let request_bytes_max = class.sizes().map(|it| it.0).fold(MIB, u64::max);
+        let guest = Guest::new(Shape { queues: 1, queue_size, request_bytes_max })?;
+        let mut device = Device::connect(export)?;
+        device.size_bytes().and_then(|_| device.start(&guest))?;
+        Ok(Self::VhostUser(Box::new((guest, device))))
+    }
+}
 
 pub struct Connection {
-    stream: UnixStream,
+    wire: Wire,
     token: Token,
     pub vm: usize,
     pub disk: usize,
@@ -21,118 +47,81 @@ pub struct Connection {
     pub is_doomed: bool,
     /// Each request's cookie, which is its op's index, and the data that its success brings.
     in_flight: Vec<(usize, usize)>,
-    /// What the socket had no room for, and how much of the first has since gone. One buffer for
-    /// all would have to be moved, and a deep queue's many MiB would hold up every VM on this
-    /// thread.
-    unsent: VecDeque<Vec<u8>>,
-    sent: usize,
-    /// The start of a reply whose rest has yet to arrive.
-    partial: Vec<u8>,
 }
 
 impl Connection {
     pub fn new(
-        stream: UnixStream,
+        wire: Wire,
         (vm, disk, path): (usize, usize, Path),
         token: Token,
         registry: &Registry,
     ) -> Self {
-        let source = &mut SourceFd(&stream.as_raw_fd());
-        registry.register(source, token, Interest::READABLE).expect("a socket can be polled");
-        Self {
-            stream,
-            token,
-            vm,
-            disk,
-            path,
-            in_flight: Vec::new(),
-            unsent: VecDeque::new(),
-            sent: 0,
-            partial: Vec::new(),
-            is_doomed: false,
+        let sources = match &wire {
+            Wire::Nbd(nbd) => vec![nbd.as_fd().as_raw_fd()],
+            Wire::VhostUser(both) => vec![both.0.interrupt(0), both.1.as_fd().as_raw_fd()],
+        };
+        for source in &sources {
+            registry
+                .register(&mut SourceFd(source), token, Interest::READABLE)
+                .expect("it can be polled");
         }
+        Self { wire, token, vm, disk, path, is_doomed: false, in_flight: Vec::new() }
+    }
+
+    /// A vhost-user connection outlives its agent.
+    pub fn ends_with_its_agent(&self) -> bool {
+        matches!(self.wire, Wire::Nbd(_))
     }
 
     pub fn in_flight(&self) -> impl ExactSizeIterator<Item = usize> {
         self.in_flight.iter().map(|(op, _)| *op)
     }
 
-    pub fn send(&mut self, op: usize, request: &[u8], reply_bytes: usize, registry: &Registry) {
-        self.in_flight.push((op, reply_bytes));
-        let was_clear = self.unsent.is_empty();
-        // A broken socket is dealt with when reading finds it so.
-        let written = if was_clear { self.stream.write(request).unwrap_or(0) } else { 0 };
-        if written < request.len() {
-            self.unsent.push_back(request[written..].to_vec());
+    pub fn has_room(&self) -> bool {
+        match &self.wire {
+            Wire::Nbd(_) => true,
+            Wire::VhostUser(both) => both.0.has_room(0),
         }
-        if was_clear && !self.unsent.is_empty() {
-            self.watch(Interest::READABLE | Interest::WRITABLE, registry);
+    }
+
+    /// `buffer` has room for [`HEADROOM`](super::nbd::HEADROOM), and then a write's data.
+    pub fn send(&mut self, op: usize, access: Access, buffer: &mut [u8], registry: &Registry) {
+        let Access { kind, offset, length } = access;
+        self.in_flight.push((op, if kind == Kind::Read { length as usize } else { 0 }));
+        match &mut self.wire {
+            Wire::Nbd(nbd) => nbd.send(op as u64, access, buffer, (registry, self.token)),
+            Wire::VhostUser(both) => {
+                let request = match kind {
+                    Kind::Read => Request::Read { offset, length: length as usize },
+                    Kind::Write => Request::Write { offset, data: &buffer[super::nbd::HEADROOM..] },
+                    Kind::Flush => Request::Flush,
+                };
+                both.0.submit(0, op as u64, request);
+            }
         }
     }
 
     pub fn flush(&mut self, registry: &Registry) {
-        while let Some(first) = self.unsent.front() {
-            self.sent += self.stream.write(&first[self.sent..]).unwrap_or(0);
-            if self.sent < first.len() {
-                break;
-            }
-            self.unsent.pop_front();
-            self.sent = 0;
-        }
-        // A Unix socket reports room each time its peer reads, which would double the wake-ups.
-        if self.unsent.is_empty() {
-            self.watch(Interest::READABLE, registry);
+        if let Wire::Nbd(nbd) = &mut self.wire {
+            nbd.flush((registry, self.token));
         }
     }
 
-    fn watch(&self, interest: Interest, registry: &Registry) {
-        let source = &mut SourceFd(&self.stream.as_raw_fd());
-        registry.reregister(source, self.token, interest).expect("it was registered");
-    }
-
-    /// Hands over each whole reply that has arrived, with its data. An error ends the connection.
+    /// Hands over each op that has been answered, with its data. An error ends the connection.
     pub fn receive(
         &mut self,
         scratch: &mut [u8],
-        until_closed: bool,
-        mut take: impl FnMut(Reply, &[u8]),
+        is_closing: bool,
+        mut take: impl FnMut(usize, Result<&[u8], Errno>),
     ) -> io::Result<()> {
-        loop {
-            let count = match self.stream.read(scratch) {
-                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
-                read => read?,
-            };
-            if self.partial.is_empty() {
-                self.partial = self.parse(&scratch[..count], &mut take)?.to_vec();
-            } else {
-                let mut bytes = std::mem::take(&mut self.partial);
-                bytes.extend_from_slice(&scratch[..count]);
-                let rest = self.parse(&bytes, &mut take)?;
-                self.partial = if rest.len() == bytes.len() { bytes } else { rest.to_vec() };
-            }
-            if count < scratch.len() && !until_closed {
-                return Ok(());
-            }
+        let guest = match &mut self.wire {
+            Wire::Nbd(nbd) => return nbd.receive(scratch, is_closing, &mut self.in_flight, take),
+            Wire::VhostUser(both) => &mut both.0,
+        };
+        while let Some(Answer { cookie, result }) = guest.poll(0) {
+            self.in_flight.retain(|it| it.0 as u64 != cookie);
+            take(cookie as usize, result.as_deref().or(Err(Errno::IO)));
         }
-    }
-
-    /// Returns the bytes that make no whole reply.
-    fn parse<'a>(
-        &mut self,
-        mut bytes: &'a [u8],
-        take: &mut impl FnMut(Reply, &[u8]),
-    ) -> io::Result<&'a [u8]> {
-        while let Some((header, rest)) = bytes.split_first_chunk::<REPLY_BYTES>() {
-            let reply = Reply::decode(header).map_err(io::Error::other)?;
-            let slot = self.in_flight().position(|op| op as u64 == reply.cookie);
-            let slot = slot.ok_or_else(|| io::Error::other("a reply answers no request"))?;
-            let length = if reply.error.is_none() { self.in_flight[slot].1 } else { 0 };
-            let Some((data, rest)) = rest.split_at_checked(length) else { break };
-            self.in_flight.remove(slot);
-            take(reply, data);
-            bytes = rest;
-        }
-        Ok(bytes)
+        if is_closing { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
     }
 }

@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::net::UnixStream;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, mem, panic, process, thread};
@@ -16,6 +15,7 @@ use rustc_hash::FxHashMap;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
 use super::Answers;
+use super::connection::Wire;
 use super::sample::{self, Sample};
 use super::vm::Vm;
 use super::wires::Wires;
@@ -41,7 +41,7 @@ const RECEIVE_BYTES: usize = 256 * 1024;
 
 pub enum Input {
     Order(Call, Order),
-    Dialled { vm: usize, disk: usize, tenure: u32, stream: UnixStream },
+    Dialled { vm: usize, disk: usize, tenure: u32, wire: Wire },
     Sampled { vm: usize, call: Call, snapshot: Snapshot },
 }
 
@@ -181,9 +181,9 @@ impl Engine {
 
     fn take(&mut self, input: Input) {
         match input {
-            Input::Dialled { vm, disk, tenure, stream } => {
+            Input::Dialled { vm, disk, tenure, wire } => {
                 let (vm, wires) = self.vm(vm);
-                vm.connect(disk, tenure, stream, wires);
+                vm.connect(disk, tenure, wire, wires);
             }
             Input::Sampled { vm, call, snapshot } => {
                 self.vm(vm).0.history.snapshots.push(snapshot);
@@ -200,11 +200,11 @@ impl Engine {
     /// Returns the answer, unless a VM will give it.
     fn obey(&mut self, call: Call, order: Order) -> Option<Answer> {
         match order {
-            Order::Boot { vm: id, class, per_s, place } => {
+            Order::Boot { vm: id, class, per_s, volumes, place } => {
                 let tag = self.plan.nonce.wrapping_add((id as u64) << 16);
                 let rng = traffic::stream(self.plan.seed, "vm", id);
                 let vm = Vm::new(id, class, self.mixes[class].clone(), per_s, tag, rng);
-                self.vms.entry(id).or_insert(vm).boot(call, place, &mut self.wires);
+                self.vms.entry(id).or_insert(vm).boot(call, volumes, place, &mut self.wires);
                 return None;
             }
             Order::Images { class, exports } => {

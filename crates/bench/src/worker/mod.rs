@@ -6,6 +6,7 @@
 mod connection;
 mod engine;
 mod moving;
+mod nbd;
 mod sample;
 mod vm;
 mod wires;

@@ -148,10 +148,10 @@ impl Vm {
                 (0..self.disks.len()).for_each(|disk| self.pump(disk, wires));
             }
             ProcessState::Killed => {
-                seat.links
-                    .iter()
-                    .flatten()
-                    .for_each(|link| wires.connections[*link].is_doomed = true);
+                seat.links.iter().flatten().for_each(|link| {
+                    let connection = &mut wires.connections[*link];
+                    connection.is_doomed = connection.ends_with_its_agent();
+                });
             }
             ProcessState::Stopped if self.arrivals.is_idle() => {}
             // A stop that caught no write in flight would test nothing.

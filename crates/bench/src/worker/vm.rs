@@ -1,13 +1,12 @@
 //! A scripted VM: it queues requests, keeps its disks connected, and records what comes back.
 
 use std::collections::VecDeque;
-use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 
-use baton_nbd_client::{Errno, Uri};
+use baton_nbd_client::Errno;
 use mio::Token;
 
-use super::connection::Connection;
+use super::connection::{Connection, Wire};
 use super::moving::Goal;
 use super::wires::{Request, Wires};
 use crate::clock::{Micros, NEVER};
@@ -89,13 +88,9 @@ impl Vm {
         }
     }
 
-    pub fn boot(&mut self, call: Call, place: Place, wires: &mut Wires) {
-        let disk = |uri: &String| DiskHistory {
-            volume: uri.parse().map(|uri: Uri| uri.export).unwrap_or_default(),
-            unit: self.mix.unit,
-            ..DiskHistory::default()
-        };
-        self.history.disks = place.exports.iter().map(disk).collect();
+    pub fn boot(&mut self, call: Call, volumes: Vec<String>, place: Place, wires: &mut Wires) {
+        let disk = |volume| DiskHistory { volume, unit: self.mix.unit, ..DiskHistory::default() };
+        self.history.disks = volumes.into_iter().map(disk).collect();
         self.take_seat(place, wires);
         self.goal = Some((Some(call), Goal::Connected));
     }
@@ -104,7 +99,10 @@ impl Vm {
         let tenure = self.history.tenures.len() as u32;
         self.history.tenures.push(Tenure::on(host));
         let exports: Vec<Arc<str>> = exports.into_iter().map(Arc::from).collect();
-        exports.iter().enumerate().for_each(|(disk, uri)| wires.dial(uri, self.id, disk, tenure));
+        exports
+            .iter()
+            .enumerate()
+            .for_each(|(disk, uri)| wires.dial(uri, &self.mix, self.id, disk, tenure));
         self.seats.push(Seat { tenure, host, links: vec![None; exports.len()], exports });
     }
 
@@ -159,6 +157,7 @@ impl Vm {
         }
         while let Some(link) = self.seat(self.current).links[disk]
             && wires.connections[link].in_flight().len() < self.mix.class.depth
+            && wires.connections[link].has_room()
             && let Some(request) = self.disks[disk].waiting.pop_front()
         {
             self.send(link, request, wires);
@@ -174,7 +173,9 @@ impl Vm {
         purpose: Purpose,
         wires: &mut Wires,
     ) {
-        if let Some(link) = self.seat(tenure).links[disk] {
+        if let Some(link) =
+            self.seat(tenure).links[disk].filter(|it| wires.connections[*it].has_room())
+        {
             self.send(link, wires.request(access, purpose), wires);
         }
     }
@@ -185,12 +186,12 @@ impl Vm {
         wires.send(link, request, &mut self.history.disks[disk], tag, host);
     }
 
-    pub fn connect(&mut self, disk: usize, tenure: u32, stream: UnixStream, wires: &mut Wires) {
+    pub fn connect(&mut self, disk: usize, tenure: u32, wire: Wire, wires: &mut Wires) {
         let Some(seat) = self.seats.iter_mut().find(|seat| seat.tenure == tenure) else { return };
         self.dials += 1;
         let (path, slot) = (Path { tenure, dial: self.dials }, wires.connections.vacant_entry());
         let link = *seat.links[disk].insert(slot.key());
-        slot.insert(Connection::new(stream, (self.id, disk, path), Token(link), &wires.registry));
+        slot.insert(Connection::new(wire, (self.id, disk, path), Token(link), &wires.registry));
         if tenure > self.current {
             let access = Access { kind: Kind::Read, offset: 0, length: self.mix.unit };
             self.send_now(tenure, disk, access, Purpose::Migration, wires);
@@ -210,11 +211,11 @@ impl Vm {
         let Connection { disk, path, .. } = wires.connections[link];
         let (history, tag) = (&mut self.history.disks[disk], self.disks[disk].tag);
         let (image, mut answered) = (self.mix.images.get(disk), Vec::new());
-        let open = wires.connections[link].receive(scratch, is_closing, |reply, data| {
-            let (index, unit) = (reply.cookie as usize, history.unit);
+        let open = wires.connections[link].receive(scratch, is_closing, |index, result| {
+            let (data, unit) = (result.unwrap_or_default(), history.unit);
             let op = &mut history.ops[index];
             op.answered = wires.clock.now();
-            op.outcome = match reply.error {
+            op.outcome = match result.err() {
                 None => Outcome::Done,
                 Some(Errno::PERM) => Outcome::Fenced,
                 Some(Errno(errno)) => Outcome::Failed { errno },
@@ -247,7 +248,7 @@ impl Vm {
         self.hang_up(link, wires);
         if !self.has_left(tenure) {
             let seat = self.seat(tenure);
-            wires.dial(&seat.exports[disk], self.id, disk, tenure);
+            wires.dial(&seat.exports[disk], &self.mix, self.id, disk, tenure);
             let was_killed = is_doomed || wires.state(seat.host) == ProcessState::Killed;
             self.history.hangups += u64::from(tenure == self.current && !was_killed);
         }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
+pub use baton_api::FrontEnd;
 use baton_proto::limits::SNAPSHOTS_MAX;
 use serde::{Deserialize, Serialize};
 
@@ -121,13 +122,6 @@ pub struct Class {
     pub cloned: bool,
     #[serde(default)]
     pub front_end: FrontEnd,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum FrontEnd {
-    #[default]
-    Nbd,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -295,7 +295,8 @@ impl Connections {
                 return Err(Failure::BadDisks("an attachment"));
             }
             attachment.connections.push(new);
-            return self.disks.record_joining(&mut transaction, &mut attachment, &[row.name]).await;
+            let (names, nbd) = (&[row.name], baton_proto::FrontEnd::Nbd);
+            return self.disks.record_joining(&mut transaction, &mut attachment, names, nbd).await;
         }
         Caller::check_current()?;
         attachment.connections.push(new);

@@ -14,7 +14,8 @@ use baton_plan::aside;
 use baton_proto::admin::Export;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{
-    ConnectionsLabel, Generation, GrantLabel, Label, Outcome, Record, Since, Version, checksum,
+    ConnectionsLabel, FrontEnd, Generation, GrantLabel, Label, Outcome, Record, Since, Version,
+    checksum,
 };
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::timeout;
@@ -112,8 +113,12 @@ impl Disks {
         transaction: &mut Transaction,
         attachment: &mut Attachment,
         names: &[String],
+        front_end: FrontEnd,
     ) -> Result<()> {
         attachment.check_whole()?;
+        if front_end != FrontEnd::Nbd && self.versions.in_force() < Version::VHOST_USER_BLK {
+            return Err(Failure::Unfinalised("the front end vhost-user-blk"));
+        }
         let mut volumes = Vec::new();
         for (volume, name) in transaction.get_each::<Volume>(names).await?.into_iter().zip(names) {
             let volume = known(volume, "volume", name)?;
@@ -145,6 +150,7 @@ impl Disks {
             attachment.disks.push(Disk {
                 serial: Since(Some(serial(&name))),
                 discard_granularity: Since(has_granularity.then_some(BLOCK_BYTES as u32)),
+                front_end: Since(front_end),
                 name,
                 id,
                 slot,
@@ -245,7 +251,8 @@ impl Disks {
         let volumes = volumes_of(transaction, disks).await?;
         let joining = (0..).zip(&*disks).filter(|(_, disk)| disk.stage == DiskStage::Joining);
         let offer = |(position, disk): (u8, &Disk)| {
-            let Disk { generation, slot, serial, discard_granularity, .. } = disk.clone();
+            let Disk { generation, slot, serial, discard_granularity, front_end, .. } =
+                disk.clone();
             let (host, attachment) = (host.clone(), name.clone());
             let label = GrantLabel {
                 generation,
@@ -256,6 +263,7 @@ impl Disks {
                 migration: None,
                 serial,
                 discard_granularity,
+                front_end,
             };
             (&volumes[usize::from(position)], label)
         };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use baton_api::MigrationState;
 use baton_proto::admin::{Command, CommandError, Done, Export, ExportedVolume, HeldExport};
-use baton_proto::{Generation, Grant, HostId, Party};
+use baton_proto::{FrontEnd, Generation, Grant, HostId, Party, Since, VhostUserDisk};
 use futures_util::future::{join_all, join3};
 
 use crate::catalog::rows::{
@@ -46,8 +46,15 @@ impl Exports {
         attachment: &str,
         grant: Grant,
         claimed: bool,
+        disks: &[Disk],
         volumes: &[Volume],
     ) -> Export {
+        let vhost_user = |volume: &Volume| {
+            let disk = disks.iter().find(|it| it.id == volume.id)?;
+            let serial = disk.serial.0.clone().unwrap_or_default();
+            (disk.front_end.0 == FrontEnd::VhostUserBlk)
+                .then_some(VhostUserDisk { slot: disk.slot, serial })
+        };
         let exported = |volume: &Volume| ExportedVolume {
             id: volume.id,
             name: volume.name.clone(),
@@ -56,6 +63,7 @@ impl Exports {
             limits: volume.limits,
             limits_version: volume.limits_version,
             salvages: self.fleet.roster().salvages.get(&volume.id).copied().unwrap_or(0),
+            vhost_user: Since(vhost_user(volume)),
         };
         let volumes = volumes.iter().map(exported).collect();
         Export {
@@ -70,7 +78,8 @@ impl Exports {
 
     pub fn for_destination(&self, migration: &Migration, volumes: &[Volume]) -> Export {
         let Migration { attachment, to, generation, holds_writes, .. } = migration;
-        let export = self.export_of(attachment, grant(to, *generation), false, volumes);
+        let export =
+            self.export_of(attachment, grant(to, *generation), false, &migration.disks, volumes);
         Export { holds_writes: *holds_writes, ..export }
     }
 
@@ -280,7 +289,7 @@ impl Exports {
             groups.entry(disk.generation).or_default().push(volume);
         }
         let export = |(generation, volumes): (_, Vec<_>)| {
-            self.export_of(attachment, grant(host, generation), true, &volumes)
+            self.export_of(attachment, grant(host, generation), true, disks, &volumes)
         };
         Ok(groups.into_iter().map(export).collect())
     }
@@ -301,13 +310,17 @@ pub fn generations<'a>(disks: impl IntoIterator<Item = &'a Disk>) -> BTreeSet<Ge
     disks.into_iter().map(|disk| disk.generation).collect()
 }
 
-/// Each disk's URI, of those for which `socket` has one.
+/// Each disk's URI, or the path of its vhost-user socket, of those for which `socket` has one.
 pub fn uris<'a>(
     disks: &'a [Disk],
     socket: impl Fn(&'a Disk) -> Option<&'a String>,
 ) -> baton_api::Exports {
     let uri = |disk: &'a Disk| {
-        Some(baton_api::uri(&disk.name, socket(disk).filter(|it| !it.is_empty())?))
+        let socket = socket(disk).filter(|it| !it.is_empty())?;
+        Some(match disk.front_end.0 {
+            FrontEnd::Nbd => baton_api::uri(&disk.name, socket),
+            FrontEnd::VhostUserBlk => baton_proto::vhost_user_socket(socket, disk.slot),
+        })
     };
     disks.iter().filter_map(|disk| Some((disk.name.clone(), uri(disk)?))).collect()
 }

@@ -58,7 +58,8 @@ mod tests {
         for volume in &volumes {
             rig.add_volume(volume).await;
         }
-        let new = NewAttachment { name: "vm".into(), host: "h1".into(), volumes };
+        let new =
+            NewAttachment { name: "vm".into(), host: "h1".into(), volumes, ..Default::default() };
         rig.calls.attachments.attach(&new).await.unwrap();
         let mut transaction = rig.catalog.transaction();
         let mut vm: Attachment = transaction.get("vm").await.unwrap().unwrap();

@@ -635,6 +635,7 @@ impl UnderWay<'_> {
             slot: disks[index].slot,
             serial: disks[index].serial.clone(),
             discard_granularity: disks[index].discard_granularity,
+            front_end: disks[index].front_end,
             migration: Some(MigrationLabel { id: id.clone(), from: from.clone(), source, is_held }),
         };
         let disks = Vec::from_iter(disks.iter().map(|disk| (disk.id, disk.generation)));
@@ -704,7 +705,11 @@ mod tests {
         let rig = Rig::new().await;
         rig.add_volume("disk").await;
         let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["disk".into()]);
-        rig.calls.attachments.attach(&api::NewAttachment { name, host, volumes }).await.unwrap();
+        rig.calls
+            .attachments
+            .attach(&api::NewAttachment { name, host, volumes, ..Default::default() })
+            .await
+            .unwrap();
         rig.members.lock().refusing_hosts.insert(HostId::named("h2"));
         begin(&rig).await.unwrap_err();
         rig.members.lock().refusing_hosts.clear();
@@ -742,7 +747,10 @@ mod tests {
         let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["disk".into(), "old".into()]);
         let (calls, intent) =
             (&rig.calls.attachments, Intent::new(Meant::default(), Caller::new(|| true)));
-        calls.attach(&api::NewAttachment { name, host, volumes }).await.unwrap();
+        calls
+            .attach(&api::NewAttachment { name, host, volumes, ..Default::default() })
+            .await
+            .unwrap();
         calls.add_disk("vm", "new").await.unwrap();
         calls.remove_disk("vm", "old", &intent).await.unwrap();
         begin(&rig).await.unwrap();
@@ -782,7 +790,10 @@ mod tests {
         let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["root".into(), "lost".into()]);
         let (calls, intent) =
             (&rig.calls.attachments, Intent::new(Meant::default(), Caller::new(|| true)));
-        calls.attach(&api::NewAttachment { name, host, volumes }).await.unwrap();
+        calls
+            .attach(&api::NewAttachment { name, host, volumes, ..Default::default() })
+            .await
+            .unwrap();
         rig.members.lock().delay_next = Some(|it| matches!(it, Record::Release(_)));
         tokio::select! {
             ended = calls.remove_disk("vm", "lost", &intent) => panic!("{ended:?}"),
@@ -800,7 +811,11 @@ mod tests {
         let rig = Rig::at(baton_proto::Version::OLDEST_SERVED).await;
         rig.add_volume("disk").await;
         let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["disk".into()]);
-        let vm = rig.calls.attachments.attach(&api::NewAttachment { name, host, volumes }).await;
+        let vm = rig
+            .calls
+            .attachments
+            .attach(&api::NewAttachment { name, host, volumes, ..Default::default() })
+            .await;
         begin(&rig).await.unwrap();
         rig.calls.migrations.wish("m", Wish::Finish).await.unwrap();
         let device = (baton_proto::Generation(vm.unwrap().generation), "disk".into());
@@ -813,7 +828,11 @@ mod tests {
         let rig = Rig::new().await;
         rig.add_volume("disk").await;
         let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["disk".into()]);
-        let seen = rig.calls.attachments.attach(&api::NewAttachment { name, host, volumes }).await;
+        let seen = rig
+            .calls
+            .attachments
+            .attach(&api::NewAttachment { name, host, volumes, ..Default::default() })
+            .await;
         let intent = Intent::new(seen.unwrap().meant_to_migrate(), Caller::new(|| true));
         begin(&rig).await.unwrap();
         rig.calls.migrations.wish("m", Wish::Abort).await.unwrap();

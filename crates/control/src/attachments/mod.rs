@@ -52,12 +52,22 @@ impl Attachments {
         let attachment = match transaction.get::<Attachment>(&new.name).await? {
             None => {
                 let mut attachment = Attachment::new(&new.name, &new.host);
-                self.disks.record_joining(&mut transaction, &mut attachment, &new.volumes).await?;
+                self.disks
+                    .record_joining(
+                        &mut transaction,
+                        &mut attachment,
+                        &new.volumes,
+                        new.front_end.into(),
+                    )
+                    .await?;
                 attachment
             }
             Some(old) if old.disks.iter().any(|disk| disk.stage == DiskStage::Leaving) => {
                 self.disks.settle(transaction, old).await?;
                 return Err(CONTENDED);
+            }
+            Some(old) if old.front_end() != new.front_end.into() => {
+                return Err(Failure::Exists("attachment", old.name));
             }
             Some(old) if old.migration.is_some() => {
                 let shown = self.get(&new.name).await?;
@@ -116,9 +126,8 @@ impl Attachments {
             if attachment.disks.len() == DISKS_MAX {
                 return Err(Failure::BadDisks("an attachment"));
             }
-            self.disks
-                .record_joining(&mut transaction, &mut attachment, &[volume.to_owned()])
-                .await?;
+            let (names, front_end) = (&[volume.to_owned()], attachment.front_end());
+            self.disks.record_joining(&mut transaction, &mut attachment, names, front_end).await?;
         }
         self.disks.settle(transaction, attachment).await.map(|it| self.shown(it))
     }
@@ -213,6 +222,7 @@ impl Attachments {
             _ => None,
         });
         let Generation(generation) = attachment.generation();
+        let front_end = attachment.front_end().into();
         let Attachment { name, host, disks, migration, connections, .. } = attachment;
         let slots = disks.iter().map(|disk| (disk.name.clone(), disk.slot)).collect();
         let serials =
@@ -231,6 +241,7 @@ impl Attachments {
             slots,
             serials,
             discard_granularities,
+            front_end,
             exports,
             migration,
             connections,

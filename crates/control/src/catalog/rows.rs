@@ -431,6 +431,10 @@ impl Attachment {
         if self.is_partial { Err(Failure::Partial(self.name.clone())) } else { Ok(()) }
     }
 
+    pub fn front_end(&self) -> baton_proto::FrontEnd {
+        self.disks.first().map(|disk| disk.front_end.0).unwrap_or_default()
+    }
+
     /// The latest of its disks', which no other attachment has had, and which a rebuild recovers.
     pub fn generation(&self) -> Generation {
         self.disks.iter().map(|disk| disk.generation).max().unwrap_or_default()
@@ -474,6 +478,9 @@ pub struct Disk {
     /// Likewise, since a running guest's device must not change.
     #[serde(default)]
     pub discard_granularity: baton_proto::Since<21, Option<u32>>,
+    /// The same for all of an attachment's disks.
+    #[serde(default)]
+    pub front_end: baton_proto::Since<21, baton_proto::FrontEnd>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

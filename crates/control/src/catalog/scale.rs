@@ -86,6 +86,7 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
             owner_changes: 1,
             serial: Default::default(),
             discard_granularity: Default::default(),
+            front_end: Default::default(),
         });
     }
     let grant = Grant { generation, host: HostId::named(&host) };

@@ -150,6 +150,7 @@ impl Tables {
             slot: disk.slot,
             serial: baton_proto::Since(disk.serial.clone()),
             discard_granularity: baton_proto::Since(disk.discard_granularity),
+            front_end: baton_proto::Since(disk.front_end),
             generation: disk.generation,
             stage: match disk.is_claimed {
                 true => DiskStage::Exported { socket: path(&disk.socket).unwrap_or_default() },

@@ -80,6 +80,7 @@ impl RemnantExports {
             limits: Limits::default(),
             limits_version: 0,
             salvages: 0,
+            vhost_user: Default::default(),
         };
         let socket = self.snapshot_exports.tell(name, grant, vec![exported], None).await?;
         Ok(api::RemnantExport {

@@ -262,6 +262,7 @@ impl SnapshotExports {
                 limits: Limits::default(),
                 limits_version: 0,
                 salvages: roster.salvages.get(&id).copied().unwrap_or(0),
+                vhost_user: Default::default(),
             }
         });
         let (volumes, since) = (volumes.collect(), export.since.clone().map(|(name, _)| name));

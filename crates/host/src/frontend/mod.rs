@@ -1,4 +1,5 @@
 //! The NBD server: a socket for each generation, its clients, and their requests in the agent.
+//! The requests of [vhost-user's](crate::vhost_user) rings go the same way.
 
 mod handover;
 mod rivals;
@@ -11,7 +12,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
-use baton_core::agent::{Agent, Completion, DiskKey, IoError};
+use baton_core::agent::{Agent, Completion, DiskKey, Io, IoError};
 use baton_proto::admin::{Export, Latencies};
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Generation, ShardId, Time, VolumeId};
@@ -30,8 +31,9 @@ use crate::client::{Client, ClientError, Intake, Refusal, Shared};
 use crate::latency::Recorder;
 use crate::metrics::Metrics;
 use crate::nbd::{Errno, Offered, Request, Terms};
-use crate::sockets::Sockets;
+use crate::sockets::{Purpose, Sockets};
 use crate::usage::{Meters, Reading};
+use crate::vhost_user::{Backend, Taken};
 use crate::volume_metrics::VolumeMetrics;
 
 /// One read takes a batch of small requests. It must hold any of the handshake's options.
@@ -66,6 +68,7 @@ struct Door {
 /// A request that the agent has yet to answer.
 #[derive(Clone, Serialize, Deserialize)]
 struct Pending {
+    /// Or its ring.
     #[serde(with = "handover::SavedToken")]
     client: Token,
     key: DiskKey,
@@ -92,8 +95,34 @@ struct Requests {
     unreleased: Vec<u64>,
 }
 
+impl Pending {
+    /// Whether nobody waits for its answer from this agent any more.
+    fn is_orphan(&self, clients: &FxHashMap<Token, Client>, rings: &Backend) -> bool {
+        match Backend::owns(self.client) {
+            true => !rings.awaits(self.client, self.request.cookie()),
+            false => clients.get(&self.client).is_none_or(Client::has_disconnected),
+        }
+    }
+}
+
+impl Requests {
+    /// `io` is an error if the agent is not to see it.
+    fn submit(&mut self, agent: &mut Agent, pending: Pending, io: Result<Io, Errno>) {
+        self.last_id += 1;
+        let (id, Pending { key, received_at, .. }) = (self.last_id, &pending);
+        if pending.request.command.changes_data() && agent.is_held(key.generation) {
+            self.unreleased.push(id);
+        }
+        match io {
+            Ok(io) => agent.submit(*received_at, id, *key, io),
+            Err(errno) => self.refused.push((id, errno)),
+        }
+        self.pending.insert(id, pending);
+    }
+}
+
 pub struct Frontend {
-    registry: Registry,
+    registry: Rc<Registry>,
     sockets: Sockets,
     metrics: Metrics,
     pub latencies: Recorder,
@@ -102,6 +131,7 @@ pub struct Frontend {
     pub has_devices: bool,
     doors: BTreeMap<Generation, Door>,
     clients: FxHashMap<Token, Client>,
+    vhost_user: Backend,
     /// All that exports have named.
     shards: FxHashSet<ShardId>,
     last_token: Token,
@@ -118,7 +148,9 @@ pub struct Frontend {
 impl Frontend {
     /// It uses the tokens above `last_token`.
     pub fn new(registry: Registry, last_token: Token, sockets: Sockets, metrics: Metrics) -> Self {
+        let registry = Rc::new(registry);
         Self {
+            vhost_user: Backend::new(registry.clone(), sockets.path(Purpose::Relays)),
             registry,
             sockets,
             metrics,
@@ -155,6 +187,7 @@ impl Frontend {
         self.shards.extend(export.volumes.iter().flat_map(|volume| &volume.shards));
         self.keep_clients_of(generation, &disks);
         self.announce_growth(generation, &disks);
+        self.vhost_user.open(export);
         if let Some(door) = self.doors.get_mut(&generation) {
             door.disks = disks;
         } else {
@@ -195,8 +228,17 @@ impl Frontend {
         tokens.filter_map(|it| self.clients.get(it))
     }
 
-    /// Listens for the generation's clients, unless it has been closed meanwhile.
-    pub fn listen(&mut self, generation: Generation, listener: UnixListener) -> io::Result<()> {
+    /// Listens, unless its export has been closed meanwhile.
+    pub fn listen(
+        &mut self,
+        purpose: impl Into<Purpose>,
+        listener: UnixListener,
+    ) -> io::Result<()> {
+        let generation = match purpose.into() {
+            Purpose::Nbd(generation) => generation,
+            Purpose::VhostUser(its, slot) => return self.vhost_user.listen(its, slot, listener),
+            Purpose::Relays => return self.vhost_user.listen_for_relays(listener),
+        };
         let Some(door) = self.doors.get_mut(&generation) else { return Ok(()) };
         self.registry.register(door.listener.insert(listener), door.token, Interest::READABLE)
     }
@@ -206,11 +248,15 @@ impl Frontend {
         if self.doors.remove(&generation).is_some() {
             self.clients.retain(|_, client| client.generation != generation);
             self.keep_clients_of(generation, &[]);
+            self.vhost_user.close(generation);
         }
     }
 
     pub fn handle_ready(&mut self, event: &mio::event::Event) {
         let token = event.token();
+        if Backend::owns(token) && self.vhost_user.handle_ready(token) {
+            return;
+        }
         let Some(client) = self.clients.get_mut(&token) else { return self.accept(token) };
         baton_proto::prefetch(client);
         if event.is_write_closed() || event.is_error() {
@@ -229,10 +275,12 @@ impl Frontend {
     /// Whether [`receive`](Self::receive) has work to do without waiting for an event.
     pub fn can_receive(&self, agent: &Agent) -> bool {
         self.with_input.iter().any(|&token| self.may_proceed(token, agent))
+            || self.vhost_user.can_receive(agent)
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.timers_at().min(self.latencies.poll_timeout())
+        let retry_at = self.vhost_user.poll_timeout().unwrap_or(baton_net::NEVER);
+        self.timers_at().min(self.latencies.poll_timeout()).min(retry_at)
     }
 
     /// Gives each client that has input one turn.
@@ -249,16 +297,41 @@ impl Frontend {
         with_input.retain(|&token| self.receive_from(token, now, agent, scratch));
         self.with_input = with_input;
         self.watch_crowds(now);
+        self.receive_from_rings(now, agent);
         if !self.requests.unreleased.is_empty() {
             self.cancel_orphans(now, agent);
         }
         agent.unpark_orphans(|id| {
-            let client = self.requests.pending.get(&id).and_then(|it| self.clients.get(&it.client));
-            client.is_none_or(|it| it.has_hung_up() || it.has_disconnected())
+            self.requests.pending.get(&id).is_none_or(|it| {
+                it.is_orphan(&self.clients, &self.vhost_user)
+                    || self.clients.get(&it.client).is_some_and(Client::has_hung_up)
+            })
         });
         for (id, errno) in std::mem::take(&mut self.requests.refused) {
             self.reply(now, id, Err(errno));
         }
+    }
+
+    fn receive_from_rings(&mut self, now: Time, agent: &mut Agent) {
+        self.vhost_user.receive(
+            now,
+            agent,
+            |agent, Taken { ring: client, cookie, disk: key, io }| {
+                let request = Request::of_ring(cookie, &io);
+                if request.command.changes_data() {
+                    self.doors[&key.generation].shared.written_at.set(now);
+                }
+                let pending = Pending {
+                    client,
+                    key,
+                    request,
+                    received_at: now,
+                    is_from_vm: true,
+                    again: None,
+                };
+                self.requests.submit(agent, pending, Ok(io));
+            },
+        );
     }
 
     fn timers_at(&self) -> Time {
@@ -285,7 +358,8 @@ impl Frontend {
             });
         }
         if self.accept_again_at.take_if(|at| *at <= now).is_some() {
-            let tokens: Vec<_> = self.doors.values().map(|door| door.token).collect();
+            let tokens = self.doors.values().map(|door| door.token);
+            let tokens = Vec::from_iter(tokens.chain(self.vhost_user.listeners()));
             tokens.into_iter().for_each(|token| self.accept(token));
         }
         if self.requests.retry_at.take_if(|at| *at <= now).is_some() {
@@ -299,6 +373,7 @@ impl Frontend {
     pub fn release(&mut self, now: Time, generation: Generation, agent: &mut Agent) {
         let has_left = |it: &Client| it.has_hung_up() || it.has_end_unread();
         self.clients.retain(|_, it| it.generation != generation || !has_left(it));
+        self.vhost_user.drop_ended(generation);
         self.cancel_orphans(now, agent);
         agent.release(now, generation);
     }
@@ -309,14 +384,14 @@ impl Frontend {
         let is_left = |it: &Pending| {
             it.key == key
                 && it.request.command.changes_data()
-                && self.clients.get(&it.client).is_none_or(Client::has_disconnected)
+                && it.is_orphan(&self.clients, &self.vhost_user)
         };
         clients.any(|it| it.volume() == Some(key.volume) && it.has_end_unread())
             || self.requests.pending.values().any(is_left)
     }
 
     pub fn is_open(&self, generation: Generation) -> bool {
-        self.clients_of(generation).next().is_some()
+        self.clients_of(generation).next().is_some() || self.vhost_user.is_open(generation)
     }
 
     /// The generations whose guests seem to be paused for want of room.
@@ -335,8 +410,7 @@ impl Frontend {
             let Some(pending) = pending.filter(|it| agent.is_held(it.key.generation)) else {
                 continue;
             };
-            let is_orphan = self.clients.get(&pending.client).is_none_or(Client::has_disconnected);
-            if is_orphan && agent.cancel(pending.key, id) {
+            if pending.is_orphan(&self.clients, &self.vhost_user) && agent.cancel(pending.key, id) {
                 self.reply(now, id, Err(Errno::Perm));
             } else {
                 self.requests.unreleased.push(id);
@@ -346,9 +420,15 @@ impl Frontend {
 
     /// If the client has gone, its request was still seen through, and only the reply is dropped.
     pub fn finish(&mut self, now: Time, id: u64, result: Result<Completion, IoError>) {
-        let may_wait = self.requests.pending.get(&id).is_some_and(|it| it.again.is_some());
+        let pending = || self.requests.pending.get(&id);
         match result {
-            Err(IoError::NoSpace) if may_wait => self.hold(now, id),
+            Err(IoError::NoSpace) if pending().is_some_and(|it| it.again.is_some()) => {
+                self.hold(now, id)
+            }
+            // Its guest has lost the disk, and must not run on through an error.
+            Err(IoError::Unconfirmed) if pending().is_some_and(|it| Backend::owns(it.client)) => {
+                self.reply(now, id, Err(Errno::Perm))
+            }
             _ => self.reply(now, id, result.map_err(Errno::from)),
         }
     }
@@ -404,7 +484,9 @@ impl Frontend {
                 self.clients.remove(&token);
             }
         }
-        self.metrics.set_served(self.doors.len(), self.clients.len());
+        self.vhost_user.send();
+        self.metrics
+            .set_served(self.doors.len(), self.clients.len() + self.vhost_user.connections());
     }
 
     fn watch_crowds(&mut self, now: Time) {
@@ -498,7 +580,9 @@ impl Frontend {
             self.latencies.record(now, pending.request.command, latency);
             self.meters.record(now, pending.key, &pending.request, latency);
         }
-        if let Some(client) = self.clients.get_mut(&pending.client) {
+        if Backend::owns(pending.client) {
+            self.vhost_user.finish(now, pending.client, pending.request.cookie(), result);
+        } else if let Some(client) = self.clients.get_mut(&pending.client) {
             match result {
                 Err(Errno::NoSpc) => {
                     client.refusal = Refusal::of(client.process, now, &pending.request)
@@ -520,23 +604,35 @@ impl Frontend {
 
     #[cold]
     fn accept(&mut self, token: Token) {
-        let door = self.doors.iter().find(|(_, door)| door.token == token);
-        let Some((&generation, _)) = door else { return };
-        while let Some(listener) = &self.doors[&generation].listener {
-            match self.check_descriptors().and_then(|()| listener.accept()) {
-                Ok((stream, _)) => self.welcome(generation, stream),
+        loop {
+            match self.accept_one(token) {
+                Ok(()) => {}
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
                 Err(error) => {
                     self.accept_again_at.get_or_insert(baton_net::now() + ACCEPT_RETRY);
-                    return warn!(%generation, %error, "can't accept a client");
+                    return warn!(%error, "can't accept a client");
                 }
             }
         }
     }
 
+    fn accept_one(&mut self, token: Token) -> io::Result<()> {
+        if self.vhost_user.listeners().any(|it| it == token) {
+            return self.check_descriptors().and_then(|()| self.vhost_user.accept(token));
+        }
+        let door = self.doors.iter().find(|(_, door)| door.token == token);
+        let door = door.and_then(|(its, door)| Some((*its, door.listener.as_ref()?)));
+        let (generation, listener) = door.ok_or(io::ErrorKind::WouldBlock)?;
+        let (stream, _) = self.check_descriptors().and_then(|()| listener.accept())?;
+        self.welcome(generation, stream);
+        Ok(())
+    }
+
     /// A client that took the descriptor of a lost connection to a node would stall every VM.
     fn check_descriptors(&self) -> io::Result<()> {
-        let reserved = OWN_DESCRIPTORS + DESCRIPTORS_PER_SHARD * self.shards.len();
+        let reserved = OWN_DESCRIPTORS
+            + DESCRIPTORS_PER_SHARD * self.shards.len()
+            + self.vhost_user.descriptors();
         match getrlimit(Resource::Nofile).current {
             Some(limit) if (reserved + self.doors.len() + self.clients.len()) as u64 >= limit => {
                 Err(io::Error::other(format!("raise the agent's limit of {limit} open files")))
@@ -643,20 +739,11 @@ impl Intake for ToAgent<'_> {
     }
 
     fn take(&mut self, terms: &Terms, request: Request, data: Bytes) {
-        self.requests.last_id += 1;
-        let id = self.requests.last_id;
         let key = DiskKey { volume: terms.volume, generation: self.generation };
         let (received_at, is_from_vm) = (self.now, !terms.is_read_only);
         let again = self.is_device.then(|| data.clone());
         let pending = Pending { client: self.token, key, request, received_at, is_from_vm, again };
-        self.requests.pending.insert(id, pending);
-        if request.command.changes_data() {
-            self.has_written = true;
-            self.requests.unreleased.extend(self.agent.is_held(self.generation).then_some(id));
-        }
-        match terms.io(&request, data) {
-            Ok(io) => self.agent.submit(self.now, id, key, io),
-            Err(errno) => self.requests.refused.push((id, errno)),
-        }
+        self.has_written |= request.command.changes_data();
+        self.requests.submit(self.agent, pending, terms.io(&request, data));
     }
 }

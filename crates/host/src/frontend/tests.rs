@@ -38,6 +38,7 @@ impl Host {
             limits: Limits::default(),
             limits_version: 0,
             salvages: 0,
+            vhost_user: Default::default(),
         }];
         let export = Export {
             attachment: "vm".into(),

@@ -4,22 +4,18 @@
 //! takes them out. So no second process can find them, and go on from a place that the first has passed.
 
 use std::fs::File;
-use std::io::{self, IoSlice, IoSliceMut, Read, Seek, Write};
-use std::mem::MaybeUninit;
+use std::io::{self, Read, Seek, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, recvmsg};
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use rustix::net::RecvFlags;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::FORMAT;
+use crate::rights::{self, Received};
 
-/// The most that Linux takes in one message.
-const DESCRIPTORS_PER_MESSAGE: usize = 253;
-const SPACE_BYTES: usize = rustix::cmsg_space!(ScmRights(DESCRIPTORS_PER_MESSAGE));
 /// Each message is one of these bytes. The first has the file with the value.
 const FIRST: u8 = b'v';
 const FURTHER: u8 = b'd';
@@ -57,7 +53,7 @@ impl Parcel {
         file.write_all(&encode(value)?)?;
         let (sender, receiver) = UnixStream::pair()?;
         send(&sender, FIRST, &[file.as_fd()])?;
-        for some in descriptors.0.chunks(DESCRIPTORS_PER_MESSAGE) {
+        for some in descriptors.0.chunks(rights::DESCRIPTORS_MAX) {
             send(&sender, FURTHER, some)?;
         }
         Ok(Self(receiver.into()))
@@ -107,11 +103,7 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
 }
 
 fn send(socket: &UnixStream, kind: u8, descriptors: &[BorrowedFd]) -> io::Result<()> {
-    let mut space = [MaybeUninit::uninit(); SPACE_BYTES];
-    let mut control = SendAncillaryBuffer::new(&mut space);
-    assert!(control.push(SendAncillaryMessage::ScmRights(descriptors)), "they fit in a message");
-    sendmsg(socket, &[IoSlice::new(&[kind])], &mut control, SendFlags::DONTWAIT)?;
-    Ok(())
+    rights::send(socket, &[kind], descriptors)
 }
 
 struct Message {
@@ -122,21 +114,13 @@ struct Message {
 
 /// `None` once it is empty.
 fn receive(socket: BorrowedFd) -> io::Result<Option<Message>> {
-    let (mut kind, mut space) = ([0], [MaybeUninit::uninit(); SPACE_BYTES]);
-    let mut control = RecvAncillaryBuffer::new(&mut space);
-    let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
-    let received = match recvmsg(socket, &mut [IoSliceMut::new(&mut kind)], &mut control, flags) {
-        Err(rustix::io::Errno::AGAIN) => return Ok(None),
-        other => other?,
-    };
-    let mut descriptors = Vec::new();
-    for message in control.drain() {
-        if let RecvAncillaryMessage::ScmRights(more) = message {
-            descriptors.extend(more);
-        }
-    }
-    let is_cut_short = received.flags.contains(ReturnFlags::CTRUNC);
-    Ok((received.bytes > 0).then_some(Message { kind: kind[0], descriptors, is_cut_short }))
+    let mut kind = [0];
+    let Received { bytes, descriptors, is_cut_short } =
+        match rights::receive(socket, &mut kind, RecvFlags::DONTWAIT) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
+            other => other?,
+        };
+    Ok((bytes > 0).then_some(Message { kind: kind[0], descriptors, is_cut_short }))
 }
 
 #[cfg(test)]
@@ -159,7 +143,7 @@ mod tests {
 
     #[test]
     fn each_descriptor_arrives_in_its_place_and_only_once() {
-        let (clients, parcel) = packed(DESCRIPTORS_PER_MESSAGE + 2);
+        let (clients, parcel) = packed(rights::DESCRIPTORS_MAX + 2);
         let (value, mut incoming) = open::<Vec<Descriptor>>(&parcel).unwrap();
         for (number, (descriptor, mut client)) in value.into_iter().zip(clients).enumerate() {
             write!(incoming.take::<UnixStream>(descriptor).unwrap(), "{number}").unwrap();

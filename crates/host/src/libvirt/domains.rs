@@ -318,6 +318,6 @@ fn generations(xml: &str, sockets: &Sockets) -> Option<BTreeSet<Generation>> {
     let devices = roxmltree::Document::parse(devices).ok()?;
     let disks = devices.descendants().filter(|it| it.has_tag_name("disk"));
     let parts = disks.flat_map(|it| it.descendants());
-    let paths = parts.flat_map(|it| ["socket", "dev", "file"].map(|key| it.attribute(key)));
+    let paths = parts.flat_map(|it| ["socket", "path", "dev", "file"].map(|key| it.attribute(key)));
     Some(paths.flatten().filter_map(|it| sockets.generation_at(Path::new(it))).collect())
 }

@@ -87,6 +87,24 @@ pub struct Request {
 }
 
 impl Request {
+    /// What stands for a ring's request, where requests are counted and awaited.
+    pub fn of_ring(cookie: u64, io: &Io) -> Self {
+        let (command, offset, length) = match *io {
+            Io::Read { offset, length } => (Command::Read, offset, length),
+            Io::Write { offset, ref data } => (Command::Write, offset, data.len() as u64),
+            Io::Zero { offset, length, .. } => (Command::WriteZeroes, offset, length),
+            Io::Status { offset, length } | Io::Changes { offset, length } => {
+                (Command::BlockStatus, offset, length)
+            }
+            Io::Flush => (Command::Flush, 0, 0),
+        };
+        Self { command, flags: 0, cookie, offset, length: length as u32 }
+    }
+
+    pub fn cookie(&self) -> u64 {
+        self.cookie
+    }
+
     /// The data that follows it.
     pub fn payload_bytes(&self) -> usize {
         if self.command == Command::Write { self.length as usize } else { 0 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_proto::{
-    Connection, EndedMigration, Generation, GrantLabel, MigrationLabel, State, VolumeId,
+    Connection, EndedMigration, FrontEnd, Generation, GrantLabel, MigrationLabel, State, VolumeId,
 };
 
 use super::{Socket, Sockets, Standing, Volume, Volumes, rename_duplicates};
@@ -26,6 +26,7 @@ pub struct Disk {
     pub slot: u8,
     pub serial: Option<String>,
     pub discard_granularity: Option<u32>,
+    pub front_end: FrontEnd,
     pub generation: Generation,
     pub socket: Socket,
     /// If not, it must leave: its attaching was cut short before any VM could have it, or it was set aside.
@@ -240,6 +241,7 @@ fn assemble(
             slot: part.holder.slot,
             serial: part.holder.serial.0.clone(),
             discard_granularity: part.holder.discard_granularity.0,
+            front_end: part.holder.front_end.0,
             generation,
             socket,
             is_claimed,

@@ -83,6 +83,7 @@ fn grant(generation: u64, host: &str, position: u8, source: Option<u64>) -> Gran
         slot: position,
         serial: Default::default(),
         discard_granularity: Default::default(),
+        front_end: Default::default(),
         migration,
     }
 }

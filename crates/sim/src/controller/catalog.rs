@@ -115,6 +115,7 @@ impl Catalog {
             limits: self.volumes[id].limits,
             limits_version: 0,
             salvages: 0,
+            vhost_user: Default::default(),
         };
         let volumes = self.vms[vm].volumes.iter().map(exported).collect();
         Export {

@@ -179,6 +179,7 @@ impl Fleet {
             limits,
             limits_version: 0,
             salvages: 0,
+            vhost_user: Default::default(),
         }
     }
 

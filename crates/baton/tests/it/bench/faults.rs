@@ -98,6 +98,11 @@ fn a_restarted_agent_carries_on_and_its_old_writes_never_land_late() {
 }
 
 #[test]
+fn vhost_user_disks_keep_every_promise_through_the_faults_of_hosts() {
+    assert_eq!(survives("vhost-user", 0..=0).get("errors"), 0.0);
+}
+
+#[test]
 fn agents_restart_in_order_under_clones_with_rolling_snapshots() {
     survives("agents-restarted", 0..=0);
 }

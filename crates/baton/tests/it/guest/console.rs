@@ -14,7 +14,8 @@ impl Console {
     #[track_caller]
     fn text(&self) -> String {
         let text = String::from_utf8_lossy(&fs::read(&self.0).unwrap_or_default()).into_owned();
-        assert!(!text.contains("Kernel panic"), "the guest has failed:\n{text}");
+        let failures = ["Kernel panic", "The page cache is wrong"];
+        assert!(!failures.iter().any(|it| text.contains(it)), "the guest has failed:\n{text}");
         text
     }
 
@@ -25,6 +26,14 @@ impl Console {
         let record =
             |line: &str| line.trim().strip_prefix("synced ")?.strip_suffix('.')?.parse().ok();
         self.text().lines().rev().find_map(record).unwrap_or(0)
+    }
+
+    /// Until `check-memory.sh` has checked all that was in the page cache by now.
+    #[track_caller]
+    pub fn wait_for_memory_check(&self) {
+        let rounds = || self.text().matches("checked ").count();
+        let goal = rounds() + 2;
+        wait_until("the guest checked its memory", || rounds() >= goal);
     }
 
     #[track_caller]

@@ -13,6 +13,10 @@ for disk in vda vdb; do
     mount -t ext4 -o errors=panic /dev/$disk /$disk
 done
 
+if [ -e /check-memory ]; then
+    { /check-memory || echo "The page cache is wrong"; } &
+fi
+
 record() { seq "$1" $(($1 + 1000)); }
 
 n=0

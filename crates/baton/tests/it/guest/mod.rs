@@ -5,5 +5,5 @@ mod image;
 mod qemu;
 
 pub use console::Console;
-pub use image::{Guest, KERNEL_ARGUMENTS, VM, kernel_folder};
+pub use image::{Guest, KERNEL_ARGUMENTS, SHARED_MEMORY_KIB, VM, kernel_folder};
 pub use qemu::Qemu;

@@ -26,8 +26,10 @@ pub fn migrate(
     let old = scene.cluster.api.get(&format!("attachments/{VM}")).ok::<Attachment>().exports;
     scene.cluster.baton(&format!("migration begin {id} --attachment {VM} --to {}", to.host)).ok();
     let new = migration(scene, id).exports;
-    let [old, new] = [&old, &new].map(|it| socket_of(&it["root"]).unwrap());
-    let xml = from.virsh(&format!("dumpxml --migratable {VM}")).ok().replace(old, new);
+    let mut xml = from.virsh(&format!("dumpxml --migratable {VM}")).ok();
+    for (old, new) in old.values().zip(new.values()) {
+        xml = xml.replace(socket_of(old).unwrap(), socket_of(new).unwrap());
+    }
     let [file, channel] = ["xml", "incoming"].map(|it| scene.guest.path(&format!("{id}.{it}")));
     fs::write(&file, edit(xml)).unwrap();
     from.virsh(&format!(

@@ -83,6 +83,7 @@ impl Story {
             limits: Limits::default(),
             limits_version: 0,
             salvages: 0,
+            vhost_user: Default::default(),
         };
         let volumes: Vec<_> = (1..=volumes).map(volume).collect();
         let state = State::new(

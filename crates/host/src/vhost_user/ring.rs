@@ -1,0 +1,279 @@
+//! One virtqueue, from its start to its stop.
+//!
+//! Requests are carried out in any order, but reported in the order in which they came. So the used ring's
+//! index says all that there is to know: each request before it is done, and none after it need be.
+//! A stop can therefore hand the rest back at once, however long they would be held. Whoever starts the
+//! ring next takes them again, be that this agent, its successor or a migration's destination.
+//!
+//! So a write may be carried out twice. A read waits for such repeats, or it could see a block go back for a moment.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use baton_core::agent::{Completion, Io};
+use baton_proto::Time;
+use virtio_queue::{Queue, QueueOwnedT, QueueState, QueueT};
+use vm_memory::{Bytes, GuestAddress};
+
+use super::block::{self, QUEUE_SIZE_MAX, Reply, Status, Work};
+use super::memory::Access;
+use crate::nbd::Errno;
+
+/// How often a write is tried again while its volume lacks room.
+const ROOM_RETRY: Duration = Duration::from_secs(1);
+/// A bit of the used ring's flags, which drivers ignore. See [`Place::is_flagged`].
+const IN_MIGRATION: u16 = 1 << 15;
+
+/// Where a ring is in the guest's memory.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Place {
+    pub size: u16,
+    pub descriptors: u64,
+    pub available: u64,
+    pub used: u64,
+    pub has_event_index: bool,
+}
+
+impl Place {
+    /// Whether a back end has written to this guest during a migration, and has not been stopped in order
+    /// since. The flag moves with the guest's memory, and QEMU sends a used ring even if it has lost the log.
+    pub fn is_flagged(&self, memory: Access) -> bool {
+        let flags = memory.guest.load::<u16>(GuestAddress(self.used), Ordering::SeqCst);
+        flags.is_ok_and(|it| u16::from_le(it) & IN_MIGRATION != 0)
+    }
+
+    pub fn set_flagged(&self, is_flagged: bool, memory: Access) {
+        let (flags, at) = (if is_flagged { IN_MIGRATION } else { 0 }, GuestAddress(self.used));
+        if memory.guest.store(flags.to_le(), at, Ordering::SeqCst).is_ok() {
+            memory.mark(at, size_of_val(&flags) as u64);
+        }
+    }
+
+    /// The first request that has not been reported. `None` if the ring is not in the guest's memory.
+    pub fn base(&self, memory: Access) -> Option<u16> {
+        self.queue(memory).map(|it| it.next_used())
+    }
+
+    fn queue(&self, memory: Access) -> Option<Queue> {
+        let state = QueueState {
+            max_size: QUEUE_SIZE_MAX,
+            size: self.size,
+            ready: true,
+            event_idx_enabled: self.has_event_index,
+            desc_table: self.descriptors,
+            avail_ring: self.available,
+            used_ring: self.used,
+            ..QueueState::default()
+        };
+        let mut queue = Queue::try_from(state).ok().filter(|it| it.is_valid(memory.guest))?;
+        let base = queue.used_idx(memory.guest, Ordering::Acquire).ok()?.0;
+        queue.set_next_avail(base);
+        queue.set_next_used(base);
+        Some(queue)
+    }
+
+    fn mark_used(&self, memory: Access) {
+        // Its flags, its index, its entries, and the index at which we want the next kick.
+        memory.mark(GuestAddress(self.used), 2 + 2 + 8 * u64::from(self.size) + 2);
+    }
+}
+
+/// A guest can't be paused, and must not run on through an error. So a request that could succeed
+/// later, or elsewhere, is not answered, and the ring takes no more.
+#[derive(Clone, Copy, PartialEq)]
+enum Pace {
+    Taking,
+    /// A read waits until the repeated write with this cookie is reported.
+    Behind(u64),
+    /// A write has lacked room. At that time all that is not reported is taken again.
+    Waiting(Time),
+    /// The disk is fenced, or the guest has broken the ring.
+    Halted,
+}
+
+enum Progress {
+    Submitted(Reply),
+    /// With the number of bytes that it has written.
+    Done(u32),
+    Held,
+}
+
+pub enum Next {
+    /// With its cookie.
+    Request(u64, Io),
+    /// It has needed no I/O.
+    Answered,
+    Nothing,
+    Broken,
+}
+
+pub struct Ring {
+    place: Place,
+    queue: Queue,
+    /// Those that are taken and not yet reported, each with its first descriptor.
+    requests: VecDeque<(u16, Progress)>,
+    /// The cookie of the first of those.
+    first: u64,
+    /// Requests with lower cookies were in the ring at its start, and may be repeats.
+    fresh_from: u64,
+    last_repeated_write: Option<u64>,
+    pace: Pace,
+    /// The guest may have added a request.
+    is_kicked: bool,
+    /// An earlier back end may have died before it could interrupt the guest.
+    owes_interrupt: bool,
+}
+
+impl Ring {
+    /// Its cookies count up from `first`.
+    pub fn start(place: Place, first: u64, memory: Access) -> Option<Self> {
+        let (queue, requests) = (place.queue(memory)?, VecDeque::new());
+        place.mark_used(memory);
+        let waiting = queue
+            .avail_idx(memory.guest, Ordering::Acquire)
+            .ok()?
+            .0
+            .wrapping_sub(queue.next_used());
+        Some(Self {
+            place,
+            queue,
+            requests,
+            first,
+            fresh_from: first + u64::from(waiting),
+            last_repeated_write: None,
+            pace: Pace::Taking,
+            is_kicked: true,
+            owes_interrupt: true,
+        })
+    }
+
+    pub fn place(&self) -> Place {
+        self.place
+    }
+
+    pub fn kick(&mut self) {
+        self.is_kicked = true;
+    }
+
+    /// For a new way to interrupt the guest, since nobody may read the old one any more.
+    pub fn interrupt_again(&mut self) {
+        self.owes_interrupt = true;
+    }
+
+    pub fn has_input(&self) -> bool {
+        self.is_kicked && self.pace == Pace::Taking
+    }
+
+    pub fn retry_at(&self) -> Option<Time> {
+        if let Pace::Waiting(time) = self.pace { Some(time) } else { None }
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        if self.retry_at().is_some_and(|at| at <= now) {
+            let count = self.requests.drain(..).len() as u64;
+            self.fresh_from = self.fresh_from.max(self.first + count) + count;
+            self.first += count;
+            self.queue.set_next_avail(self.queue.next_used());
+            (self.pace, self.is_kicked) = (Pace::Taking, true);
+        }
+    }
+
+    pub fn take(&mut self, serial: &str, memory: Access) -> Next {
+        let next = self.try_to_take(serial, memory).unwrap_or(Next::Broken);
+        if matches!(next, Next::Broken) {
+            self.pace = Pace::Halted;
+        }
+        next
+    }
+
+    fn try_to_take(&mut self, serial: &str, memory: Access) -> Option<Next> {
+        let Some(chain) = self.queue.iter(memory.guest).ok()?.next() else {
+            // Without an event index the guest always kicks.
+            self.is_kicked =
+                self.place.has_event_index && self.queue.enable_notification(memory.guest).ok()?;
+            self.place.mark_used(memory);
+            return Some(Next::Nothing);
+        };
+        let (head, cookie) = (chain.head_index(), self.first + self.requests.len() as u64);
+        let has_room = self.requests.len() < self.place.size.into();
+        let (work, reply) = block::decode(chain, memory).filter(|_| has_room)?;
+        let (progress, next) = match work {
+            Work::Io(Io::Read { .. })
+                if let Some(write) = self.last_repeated_write.filter(|it| self.awaits(*it)) =>
+            {
+                self.queue.go_to_previous_position();
+                self.pace = Pace::Behind(write);
+                return Some(Next::Nothing);
+            }
+            Work::Io(io) => (Progress::Submitted(reply), Next::Request(cookie, io)),
+            Work::GetSerial => (Progress::Done(reply.send_serial(serial, memory)), Next::Answered),
+            Work::Refused(status) => {
+                (Progress::Done(reply.send(Err(status), memory)), Next::Answered)
+            }
+        };
+        if cookie < self.fresh_from
+            && matches!(next, Next::Request(_, Io::Write { .. } | Io::Zero { .. }))
+        {
+            self.last_repeated_write = Some(cookie);
+        }
+        self.requests.push_back((head, progress));
+        Some(next)
+    }
+
+    /// Whether that request is still this ring's, and has not been handed back.
+    pub fn awaits(&self, cookie: u64) -> bool {
+        cookie.checked_sub(self.first).is_some_and(|it| it < self.requests.len() as u64)
+    }
+
+    /// One that has been handed back touches nothing.
+    pub fn finish(
+        &mut self,
+        now: Time,
+        cookie: u64,
+        result: Result<Completion, Errno>,
+        memory: Access,
+    ) {
+        if !self.awaits(cookie) {
+            return;
+        }
+        let progress = &mut self.requests[(cookie - self.first) as usize].1;
+        let Progress::Submitted(reply) = std::mem::replace(progress, Progress::Held) else {
+            unreachable!("each request is answered once");
+        };
+        match result {
+            Ok(Completion::Data(pieces)) => {
+                *progress = Progress::Done(reply.send(Ok(&pieces), memory))
+            }
+            Ok(_) => *progress = Progress::Done(reply.send(Ok(&[]), memory)),
+            Err(Errno::Perm) => self.pace = Pace::Halted,
+            Err(Errno::NoSpc) if matches!(self.pace, Pace::Taking | Pace::Behind(_)) => {
+                self.pace = Pace::Waiting(now + ROOM_RETRY)
+            }
+            Err(Errno::NoSpc) => {}
+            Err(_) => *progress = Progress::Done(reply.send(Err(Status::Failed), memory)),
+        }
+    }
+
+    /// Reports what is done. Says whether the guest must be interrupted.
+    pub fn report(&mut self, memory: Access) -> bool {
+        let before = self.first;
+        while let Some(&(head, Progress::Done(bytes))) = self.requests.front() {
+            // That fails only if QEMU has taken the ring out of the guest's memory.
+            if self.queue.add_used(memory.guest, head, bytes).is_err() {
+                self.pace = Pace::Halted;
+                break;
+            }
+            self.requests.pop_front();
+            self.first += 1;
+        }
+        if matches!(self.pace, Pace::Behind(write) if write < self.first) {
+            self.pace = Pace::Taking;
+        }
+        if self.first > before {
+            self.place.mark_used(memory);
+            self.owes_interrupt |= self.queue.needs_notification(memory.guest).unwrap_or(true);
+        }
+        std::mem::take(&mut self.owes_interrupt)
+    }
+}

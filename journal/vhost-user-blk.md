@@ -1,0 +1,68 @@
+# vhost-user-blk
+
+**Status:** current. NBD stays the default.
+
+## Problem
+
+QEMU's NBD client keeps 16 requests in flight on a disk, so a disk gets 16 divided by the latency. vhost-user-blk has no such cap, but it makes the agent part of the guest's machine:
+
+- QEMU's monitor waits while the back end stops a ring, and Baton may hold a write for ever.
+- The agent writes to the guest's memory, and must tell a migration of each page. When their connection closes, QEMU drops that log unread (`vhost_user_async_close` clears `started`). The guest then arrives with stale pages, and nothing says so.
+- There is no `werror=stop`.
+- The guest writes the descriptors, and QEMU owns the memory.
+
+## Options
+
+**Stopping a ring with requests in flight**
+
+| Option | Why not, or what it costs |
+| --- | --- |
+| Wait for them | The monitor hangs for as long as a write is held |
+| Report in any order, and track the rest in the inflight region | QEMU 7.2 does not migrate that region, so a stop still has to wait |
+| **Report in order, and hand the rest back** | A slow request delays the reports behind it in its queue. In return the used index is all the state that a ring has |
+
+**An agent that ends during a migration**
+
+| Option | Why not, or what it costs |
+| --- | --- |
+| Mark every page when QEMU dials again | Too late if the migration ends first. It is kept, as the second line |
+| Hand the connection over, as NBD's is | Covers no crash |
+| Keep it in systemd's store | Needs systemd. And no order of "read a message, save, reply" survives a kill at every point |
+| A relay that replays QEMU's messages | It must know which message replaces which, in every later release |
+| **A relay that keeps the agent's last state, unread** | One more process on a host that has such disks, and `KillMode=process` |
+
+**If the relay is killed too, and the migration ends before QEMU has dialled again**
+
+| Option | Why not, or what it costs |
+| --- | --- |
+| The source does not yield | Covers only held migrations, and the source's agent may be down |
+| The script watches the source's connections | A race, and it covers only the script |
+| **A flag in the guest's used rings, set while writes are logged** | It uses a bit that the specification leaves at 0, and that drivers mask. QEMU sends those pages even when it has lost the log, so the evidence arrives with the damage |
+
+## Decision
+
+The bold rows. `host/vhost_user` has them, and its requests take the same way through the agent as NBD's, with the same holds, fence, limits and meters.
+
+- A message only changes the connection's settings, and the device then does what those say. So any message can be repeated, and a new agent needs only the settings. An orderly restart is a short crash.
+- A write that lacks room is taken from the ring again each second, so the agent keeps no copy. A fenced one halts its ring.
+- The inflight region has one byte: that this QEMU has run the rings. That tells a source which dials again from a destination.
+- The `vhost` crate gives the messages' types, and the tests' front end. Its request handler blocks on its socket and keeps state of its own, so it is not used.
+- Memory must be in tmpfs or hugetlbfs, so that no page fault waits for a disk. SIGBUS ends one connection. Unmapping is on another thread.
+- Interrupts go by `io_submit`, since QEMU could make a write to its eventfd block.
+- The device has no write cache, so a guest sends no flushes.
+
+## What went wrong
+
+- With handed-back requests a write can be carried out twice. Two overlapping writes in flight, and a read among their repeats, could then show a block going back. A read now waits for the repeats before it.
+- The script's check of the flag at first always passed: `grep -q` ended `virsh` early, which `pipefail` took for "not found". The destination's agent refused the guest all the same.
+
+## What is left
+
+- If the agent and its relay both die between the clearing of the last ring's flag and QEMU's reading of the reply, the loss goes unseen. That is some microseconds of each migration.
+- An agent's restart unmaps all guest memory that it has touched, and so takes longer beside large guests. That has not been measured.
+- It has been tried with QEMU 7.2 under TCG only.
+
+## Figures
+
+A Linux guest with two ext4 disks moved 100 times under libvirt 9.0, checking its page cache after each move, and its file systems were checked at the end. In 34 of the moves the source's agent was killed, was restarted, or was killed with its relay during pre-copy. Nothing was wrong.
+The gain in speed has not been measured yet: `workloads/hot-disk.toml` is for that.
