@@ -741,16 +741,20 @@ fn a_replica_catches_up_on_a_node_that_stays_full_if_it_has_missed_more_trims_th
     tell_in(&Shape { size_blocks: 16 * 256, ..shape() }, |world| {
         rest(world)?;
         world.request(Verb::Trim, LEAD, 0..8 * EXTENT_SECTORS);
-        request_in_each(world, (Verb::Write, LEAD), 8..12, 0..EXTENT_SECTORS)?;
+        request_in_each(world, (Verb::Write, LEAD), 8..11, 0..EXTENT_SECTORS)?;
         world.run_for(ms(8000))?;
-        let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+        let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
         world.inflict(Fault::Disk(2, full), FOREVER);
         world.run_for(ms(3000))?;
         world.inflict(Fault::Kill(2), ms(5000));
         world.run_for(ms(1000))?;
         request_in_each(world, (Verb::Write, LEAD), 4..5, 0..EXTENT_SECTORS)?;
-        request_in_each(world, (Verb::Trim, LEAD), 8..11, 0..EXTENT_SECTORS)?;
-        wait(world, ms(40_000), "it catches up", |world| world.is_whole(LEAD))?;
+        request_in_each(world, (Verb::Trim, LEAD), 8..10, 0..EXTENT_SECTORS)?;
+        wait(world, ms(40_000), "it catches up", |world| {
+            world.store(2).is_some_and(|it| {
+                it.used_bytes(LEAD) == 2 << 20 && it.incomplete_extents(LEAD) == 0
+            })
+        })?;
         assert_ne!(space_of_the_small_disk(world), Space::Ample);
         Ok(())
     });
