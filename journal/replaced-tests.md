@@ -1470,6 +1470,7 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | Test | What it does now | Review |
 | --- | --- | --- |
 | The simulator's history | A revert covers all of its volume, and not only the first 3 MiB. A larger volume's reverted data was taken for a stale read. | Model-reviewed: stricter. Old data beyond 3 MiB could also outlast a revert unseen. |
+| `a_gap_in_a_salvaged_revert_gets_eio_though_its_node_is_full` | Its set-up waits 2 s and not 3 before the nodes are lost. It needs a revert that is still under way, and since [H445](bugs/H445-a-sick-node-bars-a-second-revert.md)'s fix that ends after 3 s. What it asserts before the fault, and its limits after it, are the same. | |
 | `an_overwrite_on_full_nodes_waits_for_slow_flushes` | Its way to fill nodes has moved into `make_scarce`, unchanged. | Model-reviewed: as strict. |
 
 ## Drives that garble their labels

@@ -186,7 +186,8 @@ fn a_gap_in_a_salvaged_revert_gets_eio_though_its_node_is_full() {
         world.request(Verb::Write, LEAD, BLOCK);
         drain(world, STALL_MAX)?;
         take(world, LEAD)?;
-        world.run_for(ms(3000))?;
+        // After three seconds the revert would end without node 2.
+        world.run_for(ms(2000))?;
         assert!(!is_filled(world, LEAD));
         assert!(world.store(2).is_some_and(|it| it.missing_block(LEAD, 0).is_some()));
 
