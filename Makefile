@@ -12,7 +12,7 @@ else ifneq ($(word 2,$(shell rustc --version)),$(RUST))
 $(warning Baton is tested with Rust $(RUST), and lints may differ: rustup toolchain install $(RUST))
 endif
 
-.PHONY: help build package profile demo quick test test-openstack check lint deny setup samples seal-samples rehearse compare scale
+.PHONY: help build package profile demo quick test test-openstack test-kubernetes check lint deny setup samples seal-samples rehearse compare scale
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -53,6 +53,10 @@ test-openstack: build ## Drive a real cluster through the real Cinder, installed
 	$(CINDER)/bin/pip install --quiet --editable './openstack[test]'
 	cd openstack && BATON=$(abspath $(BATON)) BATON_TEST_LOG=$(CINDER)/test.log PYTHONPATH=.. \
 		$(CINDER)/bin/python -m unittest --verbose $(ARGS)
+
+test-kubernetes: build ## Drive a real cluster through a real API server and two kubelets; needs root
+	@scripts/setup.sh kubernetes
+	BATON=$(BATON) LOGS=$(TARGET)/kubernetes-logs kubernetes/tests/run $(ARGS)
 
 check: build ## Run the independent check of the promises (ARGS=--help for options)
 	@scripts/setup.sh check

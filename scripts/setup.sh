@@ -1,7 +1,7 @@
 #!/bin/bash
 # Installs what a make target needs on Debian 12, and returns at once if it is all there.
 #
-#   setup.sh build|package|demo|check|deny|test|openstack|rehearse|compare
+#   setup.sh build|package|demo|check|deny|test|openstack|kubernetes|rehearse|compare
 #
 # Packages are installed as root, or through sudo. None of their services is started or enabled.
 set -euo pipefail
@@ -24,6 +24,10 @@ test_packages=(
     python3 python3-venv                              # the independent check, and its linters
 )
 openstack_packages=(python3 python3-dev python3-venv)
+kubernetes_packages=(
+    busybox-static e2fsprogs etcd-server fuse3 iproute2 libnbd-bin libvirt-clients libvirt-daemon openssl
+    python3 python3-venv qemu-system-x86 qemu-utils xfsprogs
+)
 rehearse_packages=(
     curl debootstrap e2fsprogs iproute2 jq libvirt-clients openssh-client openssl qemu-system-x86 qemu-utils
 )
@@ -38,6 +42,11 @@ linters_dir=${XDG_CACHE_HOME:-$HOME/.cache}/baton/python-linters
 # The tests' S3 server. Debian has none, so it comes from conda-forge.
 s3_server=minio-server=2025.01.20.14.49.07
 s3_server_dir=${XDG_CACHE_HOME:-$HOME/.cache}/baton/s3-server
+
+# Debian has no kubelet. Its container runtime is only unpacked, since it would displace Docker's.
+kubernetes_programs=(kubernetes-server=1.34.3 kubernetes-client=1.34.3 kubernetes-helm=4.2.0)
+kubernetes_runtime=(containerd containernetworking-plugins crun libyajl2)
+kubernetes_dir=${XDG_CACHE_HOME:-$HOME/.cache}/baton/kubernetes
 
 say() { echo "setup: $*" >&2; }
 fail() { say "$@"; exit 1; }
@@ -113,14 +122,14 @@ install_packages() {
 # Unpacked, not installed: the machine's own boot loader must not hear of it.
 fetch_guest_kernel() {
     local package
-    [[ -e $kernel_dir/vmlinuz && -e $kernel_dir/nbd.ko ]] && return
+    [[ -e $kernel_dir/vmlinuz && -e $kernel_dir/loop.ko ]] && return
     update_lists
     package=$(LC_ALL=C apt-cache depends linux-image-cloud-amd64 | awk '/Depends:/ { print $2 }')
     say "unpacking $package into $kernel_dir"
     (cd "$scratch" && apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$package")
     dpkg-deb -x "$scratch"/linux-image-*.deb "$scratch/kernel"
     mkdir -p "$kernel_dir"
-    find "$scratch/kernel" \( -name 'virtio*.ko' -o -name nbd.ko \) -exec cp -t "$kernel_dir" {} +
+    find "$scratch/kernel" \( -name 'virtio*.ko' -o -name nbd.ko -o -name loop.ko \) -exec cp -t "$kernel_dir" {} +
     cp "$scratch"/kernel/boot/vmlinuz-* "$kernel_dir/vmlinuz"
 }
 
@@ -138,15 +147,34 @@ install_python_linters() {
     echo "${python_linters[*]}" >"$linters_dir/installed"
 }
 
-install_s3_server() {
+# from_conda_forge FOLDER PACKAGE...
+from_conda_forge() {
     local conda
-    [[ $(cat "$s3_server_dir/installed" 2>/dev/null) == "$s3_server" ]] && return
     conda=$(command -v micromamba || command -v mamba || command -v conda) ||
-        fail "the tests' S3 server comes from conda-forge: install micromamba, mamba or conda"
-    say "installing $s3_server into $s3_server_dir"
-    rm -rf "$s3_server_dir"
-    "$conda" create -q -y -p "$s3_server_dir" --override-channels -c conda-forge "$s3_server" >/dev/null
+        fail "$2 comes from conda-forge: install micromamba, mamba or conda"
+    say "installing ${*:2} into $1"
+    rm -rf "$1"
+    "$conda" create -q -y -p "$1" --override-channels -c conda-forge "${@:2}" >/dev/null
+}
+
+install_s3_server() {
+    [[ $(cat "$s3_server_dir/installed" 2>/dev/null) == "$s3_server" ]] && return
+    from_conda_forge "$s3_server_dir" "$s3_server"
     echo "$s3_server" >"$s3_server_dir/installed"
+}
+
+install_kubernetes() {
+    local package
+    [[ $(cat "$kubernetes_dir/installed" 2>/dev/null) == "${kubernetes_programs[*]}" ]] && return
+    from_conda_forge "$kubernetes_dir" "${kubernetes_programs[@]}"
+    update_lists
+    for package in "${kubernetes_runtime[@]}"; do
+        (cd "$scratch" && apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$package")
+        dpkg-deb -x "$scratch/$package"_*.deb "$kubernetes_dir/debian"
+    done
+    python3 -m venv "$kubernetes_dir/python"
+    "$kubernetes_dir/python/bin/pip" install --quiet --disable-pip-version-check grpcio
+    echo "${kubernetes_programs[*]}" >"$kubernetes_dir/installed"
 }
 
 command -v cargo >/dev/null || fail "Rust is missing; see https://rustup.rs"
@@ -159,6 +187,11 @@ package) install_packages "${build_packages[@]}" "${demo_packages[@]}" "${packag
 check) install_packages "${build_packages[@]}" "${check_packages[@]}" ;;
 demo) install_packages "${build_packages[@]}" "${demo_packages[@]}" ;;
 openstack) install_packages "${build_packages[@]}" "${openstack_packages[@]}" ;;
+kubernetes)
+    install_packages "${build_packages[@]}" "${kubernetes_packages[@]}"
+    fetch_guest_kernel
+    install_kubernetes
+    ;;
 rehearse) install_packages "${build_packages[@]}" "${rehearse_packages[@]}" ;;
 compare) install_packages "${build_packages[@]}" "${compare_packages[@]}" ;;
 deny) cargo deny --version &>/dev/null || cargo install --locked cargo-deny ;;
@@ -169,5 +202,5 @@ test)
     install_python_linters
     install_s3_server
     ;;
-*) fail "usage: $0 build|package|demo|check|deny|test|openstack|rehearse|compare" ;;
+*) fail "usage: $0 build|package|demo|check|deny|test|openstack|kubernetes|rehearse|compare" ;;
 esac

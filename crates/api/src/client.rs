@@ -87,33 +87,12 @@ pub struct Client {
 impl Client {
     /// For controllers on loopback, such as `http://127.0.0.1:7400`.
     pub fn new(apis: &[String], token: &str) -> Self {
-        Self::trusting(apis, token, rustls::RootCertStore::empty())
+        Self::with_tls(apis, token, tls_with_roots(rustls::RootCertStore::empty()))
     }
 
     /// For controllers that serve HTTPS with certificates from one of these authorities.
     pub fn with_authority(apis: &[String], token: &str, ca_pem: &[u8]) -> Result<Self, Error> {
-        let mut roots = rustls::RootCertStore::empty();
-        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(ca_pem).flatten());
-        if roots.is_empty() {
-            Err(Error::Authority)
-        } else {
-            Ok(Self::trusting(apis, token, roots))
-        }
-    }
-
-    fn trusting(apis: &[String], token: &str, roots: rustls::RootCertStore) -> Self {
-        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only gcc")]
-        let provider = Arc::new(CryptoProvider {
-            // Each concurrent call needs a handshake, and the default's are many times dearer.
-            kx_groups: vec![ring::kx_group::X25519, ring::kx_group::SECP256R1],
-            ..ring::default_provider()
-        });
-        let tls = rustls::ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()
-            .expect("ring supports the default versions")
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        Self::with_tls(apis, token, tls)
+        Ok(Self::with_tls(apis, token, tls_trusting(ca_pem)?))
     }
 
     /// For a caller that has its own way to know a controller.
@@ -715,6 +694,27 @@ impl Client {
         }
         Err(error)
     }
+}
+
+/// The settings of a client that trusts these authorities, and no others.
+pub fn tls_trusting(ca_pem: &[u8]) -> Result<rustls::ClientConfig, Error> {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(ca_pem).flatten());
+    if roots.is_empty() { Err(Error::Authority) } else { Ok(tls_with_roots(roots)) }
+}
+
+fn tls_with_roots(roots: rustls::RootCertStore) -> rustls::ClientConfig {
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only gcc")]
+    let provider = Arc::new(CryptoProvider {
+        // Each concurrent call needs a handshake, and the default's are many times dearer.
+        kx_groups: vec![ring::kx_group::X25519, ring::kx_group::SECP256R1],
+        ..ring::default_provider()
+    });
+    rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default versions")
+        .with_root_certificates(roots)
+        .with_no_client_auth()
 }
 
 /// Adds a call's body or query to its request.

@@ -9,6 +9,7 @@ mod capacity;
 mod catalog;
 mod cert;
 mod chain;
+mod csi;
 mod draft;
 mod drive;
 mod error;
@@ -114,6 +115,8 @@ enum Command {
     Rack(rack::Racks),
     /// Run and inspect host agents
     Host(host::Hosts),
+    /// Run the plug-ins of the driver for Kubernetes
+    Csi(Box<csi::Csi>),
     /// Run a fleet of scripted VMs through a workload, and check every answer
     Bench(Box<bench::Bench>),
     /// Play this machine's share of the VMs, for a `baton bench` on a running cluster
@@ -182,6 +185,7 @@ fn run(command: Command) -> Result<(), Error> {
         Command::Node(nodes) => nodes.run(),
         Command::Rack(racks) => racks.run(),
         Command::Host(hosts) => hosts.run(),
+        Command::Csi(csi) => csi.run(),
         Command::Bench(bench) => bench.run(),
         Command::BenchWorker(worker) => worker.run(),
         Command::Redial(redial) => redial.run(),

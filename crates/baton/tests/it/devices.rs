@@ -9,10 +9,16 @@ use crate::harness::{BATON, Ran, run, temporary_folder};
 
 /// A hung device never fails by itself.
 const GUEST_SECONDS_MAX: u32 = 240;
+const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/it/guest");
 
 /// The steps are in `guest/hypervisor.sh`.
 #[test]
 fn a_device_outlives_its_agent_and_ends_with_its_export() {
+    run_in_guest("hypervisor.sh", &[], GUEST_SECONDS_MAX);
+}
+
+/// The guest has busybox, `baton` and a mock of libvirt, and these of the machine's programs in `/usr/bin`.
+pub fn run_in_guest(script: &str, programs: &[&str], seconds_max: u32) {
     let dir = temporary_folder();
     let (root, initrd) = (dir.path().join("root"), dir.path().join("initrd"));
     let add = |from: &Path, to: &str| {
@@ -21,15 +27,24 @@ fn a_device_outlives_its_agent_and_ends_with_its_export() {
         copied.unwrap_or_else(|error| panic!("{from:?}: {error}; run `make setup`"));
     };
     add(Path::new("/bin/busybox"), "bin/busybox");
-    let sources = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/it/guest");
-    add(&Path::new(sources).join("hypervisor.sh"), "init");
-    run(&format!("rustc --edition 2024 --out-dir {}/bin {sources}/libvirtd.rs", root.display()))
-        .ok();
-    add(&kernel_folder().join("nbd.ko"), "nbd.ko");
+    add(&Path::new(SOURCES).join(script), "init");
+    add(&Path::new(SOURCES).join("machine.sh"), "machine.sh");
+    ["nbd.ko", "loop.ko"].iter().for_each(|module| add(&kernel_folder().join(module), module));
     run(&format!("strip -o {}/bin/baton {BATON}", root.display())).ok();
-    for word in run(&format!("ldd {BATON}")).ok().split_whitespace() {
+    let mut linked = BATON.to_owned();
+    for program in programs {
+        let [plain, admins] = ["bin", "sbin"].map(|folder| format!("/usr/{folder}/{program}"));
+        let path = if Path::new(&plain).exists() { plain } else { admins };
+        add(Path::new(&path), &format!("usr/bin/{program}"));
+        linked += &format!(" {path}");
+    }
+    for word in
+        run(&format!("ldd {linked}")).ok().split_whitespace().filter(|it| !it.ends_with(':'))
+    {
         word.strip_prefix('/').inspect(|library| add(Path::new(word), library));
     }
+    run(&format!("rustc --edition 2024 --out-dir {}/bin {SOURCES}/libvirtd.rs", root.display()))
+        .ok();
     for folder in ["cluster", "dev", "proc", "sys", "tmp"] {
         fs::create_dir(root.join(folder)).unwrap();
     }
@@ -37,7 +52,7 @@ fn a_device_outlives_its_agent_and_ends_with_its_export() {
     Ran::from(Command::new("sh").args(["-c", &pack]).current_dir(root)).ok();
 
     let qemu = format!(
-        "{GUEST_SECONDS_MAX} qemu-system-x86_64 -accel tcg -cpu max -smp 2 -m 2048 -nodefaults \
+        "{seconds_max} qemu-system-x86_64 -accel tcg -cpu max -smp 2 -m 2048 -nodefaults \
          -display none -no-reboot -serial stdio -kernel {} -initrd {} -append",
         kernel_folder().join("vmlinuz").display(),
         initrd.display()

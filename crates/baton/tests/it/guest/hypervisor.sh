@@ -1,36 +1,7 @@
 #!/bin/busybox sh
 # The only program of a guest that plays a hypervisor: it runs a whole cluster, and uses its agents'
 # block devices. It says "passed." at the end. Any failure ends it sooner, at which QEMU exits.
-set -e -o pipefail
-/bin/busybox --install -s /bin
-mount -t devtmpfs none /dev
-mount -t proc none /proc
-mount -t sysfs none /sys
-mount -t tmpfs none /cluster
-exec >/dev/console 2>&1
-trap 'tail -n 15 /cluster/logs/*' EXIT
-ip link set lo up
-# No device to begin with, so the kernel has to make each.
-insmod /nbd.ko nbds_max=0 max_part=0
-
-wait_until() {
-    for _ in $(seq 300); do "$@" && return; sleep 0.2; done
-    echo "waited in vain until $*" >&2; exit 1
-}
-refuse() { if "$@"; then echo "this should have failed: $*"; exit 1; fi; }
-
-baton up --dir /cluster &
-wait_until test -e /cluster/cluster.json
-
-config() { echo "/cluster/config/$1.toml"; }
-agent() { ps -o pid,args | awk "/[h]ost run .*$1.toml/ { print \$1 }"; }
-is_gone() { [ "$(ls "/proc/$1/task" 2>/dev/null | wc -l)" -le 1 ]; }
-crash() { pid=$(agent "$1"); kill -KILL "$pid"; wait_until is_gone "$pid"; }
-# Descriptor 3 holds a device open, and an agent must not inherit that.
-start() {
-    LIBVIRT_DEFAULT_URI="qemu:///system?socket=/tmp/$1.libvirt" \
-        baton host run --config "$(config "$1")" >>"/cluster/logs/$1.log" 2>&1 3<&- &
-}
+. /machine.sh
 for host in h1 h2; do
     mkfifo "/tmp/$host.domain"
     libvirtd "/tmp/$host.libvirt" <>"/tmp/$host.domain" &
@@ -41,16 +12,10 @@ done
 
 # connect VOLUME HOST: prints the device's path.
 connect() { baton attachment connect vm "$1" "on-$2" --host "$2" --device --no-hold-writes --dir /cluster; }
-# put DEVICE N, has DEVICE N: record N is 64 KiB, in a place of its own, and bypasses the page cache.
-record() { dd if=/records bs=64k skip="$1" count=1 status=none; }
-put() { dd if=/records of="$1" bs=64k skip="$2" seek="$2" count=1 oflag=direct conv=notrunc status=none; }
-block() { dd if="$1" bs=64k skip="$2" count=1 iflag=direct status=none; }
-has() { [ "$(block "$1" "$2" | md5sum)" = "$(record "$2" | md5sum)" ]; }
 has_size() { [ "$(blockdev --getsize64 "$1")" = "$2" ]; }
 is_sent() { [ "$(tr -d ' ' <"/sys/block/$(basename "$(readlink "$1")")/inflight")" != 00 ]; }
 devices() { cat /sys/block/nbd*/backend 2>/dev/null | wc -l || true; }
 are_devices() { [ "$(devices)" = "$1" ]; }
-dd if=/dev/urandom of=/records bs=64k count=8 iflag=fullblock status=none
 
 echo "A volume is a device of its size, and grows with it"
 for volume in a b; do baton volume create $volume --size 64M --dir /cluster; done
@@ -198,6 +163,4 @@ wait_until is_sent "$there"
 echo migrate >/tmp/h1.domain
 wait $held
 has "$there" 1; has "$there" 6; has "$there" 7
-trap - EXIT
-echo passed.
-poweroff -f
+pass

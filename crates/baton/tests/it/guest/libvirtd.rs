@@ -1,4 +1,4 @@
-//! A program of its own, which plays libvirt inside the guest of `hypervisor.sh`.
+//! A program of its own, which plays libvirt inside the guests of `hypervisor.sh` and `kubelet.sh`.
 //!
 //! Its argument is the socket to listen at. It has one domain, and reads a change of that from each line of
 //! its input: `start DEVICE`, `destroy` or `migrate`.

@@ -1,0 +1,67 @@
+# Kubernetes: a driver that is its own attacher
+
+## Status
+
+Current. [The guide](../docs/KUBERNETES.md) says what has run, and what has not.
+
+## Problem
+
+KubeVirt migrates a VM by starting a second pod on a `ReadWriteMany` claim. Other drivers then let both nodes write, so a guest that a failed migration has left on both destroys its disks.
+
+CSI's `ControllerPublishVolume` names a volume and a node. That can't say which VM a disk belongs to, whether a second node is a migration, or which attempt it is. With real kubelets:
+
+- A VolumeAttachment survives a retry to the same node. So the second attempt would get the first one's devices, with a dead guest's write in them.
+- A hot-plugged disk is unpublished, unstaged and even detached while its guest uses it, since its pod is replaced or evicted.
+- Each guest has its own libvirt inside its pod, so the machine's libvirt can't say that it has left.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Who attaches? | The driver, from pods, VolumeAttachments and VMIs | external-attacher: the three faults above |
+| Who lifts a hold? | The source's agent, on its launcher's word | The VMI's status: the destination writes it, and may be the stale copy. A closed device: the guest may have resumed, written and quit |
+| How is an ended pod's connection found? | A list of Baton's attachments, at the start and each minute | A finalizer. It must be released while a drained hot-plug pod's disk stays connected, so it orders nothing that Baton's 409 does not. It needs one more right, and blocks an uninstall |
+| What names a Kubernetes cluster? | The UID of `kube-system` | A setting. Two clusters with its default would fence each other |
+| How is a device's number kept from another tenant? | A read-only loop device over it, until its pod's folder has gone | A descriptor in the plug-in, which its upgrade would close. Kubelet's own loop device ends with the hot-plug pod, and the launcher keeps its device node |
+| Who syncs a device before its fence? | A child process of the agent | A thread. One that waits for the agent's own device can't be killed, so after a crash it would keep the sockets from the next agent |
+| Libraries | tonic with no features, over hyper; 450 lines over reqwest for Kubernetes. Five new crates, and no shared crate's features change | `kube` and `k8s-openapi`. By their manifests they turn on `log` in `tracing`, which the data path uses, and more in `tower`, `hyper-rustls` and `rustls`, and bring a second `jiff`. They were not built |
+
+## Decision
+
+[`attacher/plan.rs`](../crates/csi/src/attacher/plan.rs) has the six rules, as a pure function. Caches only say when to look: whatever fences, aborts or connects a launcher is planned again from uncached reads, made after the read of Baton.
+
+[The model](../crates/csi/src/attacher/model/mod.rs) runs that function against pods, guests, KubeVirt's reports, and Baton's connections. A cache may lag in any one pod or kind, and one whole plan may land late.
+
+| Story | States |
+| --- | --- |
+| One migration of two disks, with a late plan | 165,589 |
+| A retry, a move straight back, and one onwards, abridged: two disks, or one and a late plan | 4,601 to 28,315 each |
+| A restart during a migration | 56,663 |
+| Hot-plugging beside a second VM, in each of three modes | 34,362 to 53,891 |
+| Two pods and a VM that take turns, in each mode | 14,519 to 94,197 |
+
+| Rule | Wrong variant | What the model finds | After states |
+| --- | --- | --- | --- |
+| 1 | An attachment for each disk | A stale write lands | 1,040 |
+| 2 | One attachment for all nodes | A running pod is fenced | 916 |
+| 3 | A closed connection is replaced | A launcher that has lost is offered the disks again | 7,320 |
+| 4 | The cache is believed | A running guest is fenced | 85 |
+| 4 | A connection ends with its VolumeAttachment | A running guest is fenced | 635 |
+| 5 | A launcher is connected beside an ended one | The retry never gets its disks. Baton's own [guard](bugs/L402-a-retry-disk-by-disk.md) keeps the dead write out | 19,716 |
+| 5 | Any source will do | A stale write lands | 5,796 |
+| 5 | One refusal stops the other deletions | A connection stays for ever | 2,445 |
+| 6 | No abort | A doomed process can't die | 1,307 |
+
+A late call can still cost a VM its disks, and so a restart: a dead launcher's connection aborts the next attempt, or a deletion lands on a disk that has been plugged in again. In the model neither ever lets a stale write land.
+
+## What went wrong
+
+- **The design's six rules let a stale guest overwrite its disks.** The model found it on its first run. An idle source loses its disks to a target's write, the migration's last answer is lost, and KubeVirt keeps the source.
+  That guest is fenced, but nothing kept it from migrating again, and the next target was connected as any other. Rule 5 now connects a target only while the disks rest on the VMI's node.
+- **`ReadWriteOnce` disks were to end with their VolumeAttachments,** so a drain would have taken a hot-plugged one from its guest. A launcher's block device now follows the launcher, and a node's file system stays while a VM has it plugged in.
+- **A missing PersistentVolume ended its node's connection,** in the first version. That was found by reading, and the model now has such a cache.
+- **The attacher fences a launcher as soon as its pod has ended,** which can be before kubelet unpublishes its disks. So the plug-in's sync is too late, and only the agent's saves buffered writes.
+- **Kubelet does not unstage a file system of which it sees another mount.** A test of hot-plugging waited for that in vain.
+- **The model was first too large to run,** since connections' ids counted the calls before them. Ids that depend only on the connection made it small enough.
+
+Not built: group snapshots, health on claims, and a disk that joins at a destination.
