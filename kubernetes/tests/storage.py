@@ -29,7 +29,13 @@ class Storage:
         wait_until("Baton was up", (folder / "cluster.json").exists)
         manifest = json.loads((folder / "cluster.json").read_text())
         self.token, self._api = manifest["token"], urlsplit(manifest["api"]).netloc
-        self._configs = {it["name"]: _watch_launchers(it) for it in manifest["processes"] if it["role"] == "host"}
+        self._members = {it["name"]: it for it in manifest["processes"]}
+        for host in HOSTS:
+            # As the guide has it, but for `devices`.
+            with open(self._config(host), "a") as config:
+                config.write(f'kubelet = "{ROOT / host}"\n')
+            self.crash(host)
+            self.start(host)
         self.calls: list[str] = []
         self.makes_devices = True
         self._devices: dict[Path, Device] = {}
@@ -49,6 +55,8 @@ class Storage:
             link.request(method, path, body and json.dumps(body), headers)
             response = link.getresponse()
             return response.status, json.loads(response.read() or "{}")
+        except ConnectionError as error:
+            return 503, {"code": "unavailable", "message": str(error), "retryable": True}
         finally:
             link.close()
 
@@ -65,7 +73,20 @@ class Storage:
         return [it for it in self.call("GET", "attachments?limit=1000")["items"] if f".{namespace}." in it["name"]]
 
     def restart_agent(self, host: str) -> None:
-        run(BATON, "host", "restart", "--config", self._configs[host])
+        run(BATON, "host", "restart", "--config", self._config(host))
+
+    def crash(self, member: str) -> None:
+        """Only once for each."""
+        pid = self._members[member].pop("pid")
+        os.kill(pid, signal.SIGKILL)
+        wait_until(f"{member} had ended", lambda: len(list(Path(f"/proc/{pid}/task").glob("*"))) <= 1)
+
+    def start(self, member: str) -> None:
+        Process(member, *self._members[member]["argv"])
+
+    def _config(self, member: str) -> str:
+        argv = self._members[member]["argv"]
+        return argv[argv.index("--config") + 1]
 
     def relay(self, method: str, path: str, body: Json | None) -> tuple[int, Json]:
         self.calls.append(f"{method} {path} {body}")
@@ -136,16 +157,3 @@ class Call(BaseHTTPRequestHandler):
 
     def log_message(self, *_: object) -> None:
         pass
-
-
-def _watch_launchers(agent: Json) -> str:
-    """Starts the agent again, as the guide has it, but for `devices`. Returns its config's path."""
-    argv = agent["argv"]
-    path = argv[argv.index("--config") + 1]
-    with open(path, "a") as config:
-        config.write(f'kubelet = "{ROOT / agent["name"]}"\n')
-    os.kill(agent["pid"], signal.SIGKILL)
-    tasks = Path(f"/proc/{agent['pid']}/task")
-    wait_until("the agent had ended", lambda: len(list(tasks.glob("*"))) <= 1)
-    Process(f"agent-{agent['name']}", *argv)
-    return path

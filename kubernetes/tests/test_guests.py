@@ -72,6 +72,26 @@ class Guests(Scene):
         # That launcher's libvirt is root's.
         self.move("h1")
 
+    def test_a_guest_moves_though_a_storage_node_and_every_controller_die_meanwhile(self) -> None:
+        target = self.prepare("h2")
+        bystanders = [*self.driver.controllers.values(), *self.driver.plug_ins.values()]
+        with ThreadPoolExecutor() as pool:
+            migrating = pool.submit(self.source.migrate, target, "--bandwidth=1")
+            wait_until("its memory was being copied", self.source.is_copying)
+            node = self.storage.call("GET", f"volumes/{self.volume('a')}")["target"]
+            self.storage.crash(node)
+            self.addCleanup(self.storage.start, node)
+            self.storage.crash("c1")
+            for process in bystanders:
+                process.kill()
+            self.source.virsh("migrate-setspeed", "vm", 1000)
+        self.assertEqual(migrating.result().returncode, 0)
+        target.counts_on()
+        self.storage.start("c1")
+        for process in bystanders:
+            process.start()
+        self.conclude(target)
+
     def test_a_migration_whose_last_answer_is_lost_overwrites_nothing(self) -> None:
         target = self.prepare("h2")
         self.assertNotEqual(self.source.migrate(target, through=Relay(target).path).returncode, 0)

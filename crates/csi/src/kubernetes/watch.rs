@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::value::RawValue;
 use tracing::{debug, warn};
 
+use super::objects::Bare;
 use super::{Api, ApiError, CALL_TIMEOUT, Object, send};
 
 /// After this the API server ends a watch, and another goes on from there.
@@ -23,9 +24,17 @@ pub enum Change<Fact> {
 }
 
 #[derive(Deserialize)]
-struct Event {
+struct Event<'a> {
     r#type: String,
-    object: Value,
+    /// Only its known fields are parsed. A tenant can nest others too deeply for that.
+    #[serde(borrow)]
+    object: &'a RawValue,
+}
+
+#[derive(Deserialize)]
+struct Refusal {
+    code: u16,
+    message: String,
 }
 
 impl Api {
@@ -62,7 +71,7 @@ impl Api {
             while let Some(chunk) = response.chunk().await? {
                 unread.extend_from_slice(&chunk);
                 while let Some(end) = unread.iter().position(|it| *it == b'\n') {
-                    version = pass_on::<T>(serde_json::from_slice(&unread[..end])?, tell)?;
+                    version = pass_on::<T>(&unread[..end], tell)?;
                     unread.drain(..=end);
                 }
             }
@@ -71,22 +80,68 @@ impl Api {
 }
 
 /// Returns the event's version.
-fn pass_on<T: Object>(
-    Event { r#type, object }: Event,
-    tell: impl Fn(Change<T::Fact>),
-) -> Result<String, ApiError> {
-    let text = |value: &Value| value.as_str().unwrap_or_default().to_owned();
-    let [uid, version] = ["uid", "resourceVersion"].map(|key| text(&object["metadata"][key]));
+fn pass_on<T: Object>(line: &[u8], tell: impl Fn(Change<T::Fact>)) -> Result<String, ApiError> {
+    let Event { r#type, object } = serde_json::from_slice(line)?;
+    let Bare { metadata } = serde_json::from_str(object.get())?;
     match r#type.as_str() {
         "ERROR" => {
-            let status =
-                object["code"].as_u64().and_then(|it| StatusCode::from_u16(it as u16).ok());
-            let status = status.unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
-            return Err(ApiError::Refused { status, message: text(&object["message"]) });
+            let Refusal { code, message } = serde_json::from_str(object.get())?;
+            let status = StatusCode::from_u16(code).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+            return Err(ApiError::Refused { status, message });
         }
         "BOOKMARK" => {}
-        "DELETED" => tell(Change::One(uid, None)),
-        _ => tell(Change::One(uid, T::deserialize(object)?.fact())),
+        "DELETED" => tell(Change::One(metadata.uid, None)),
+        _ => tell(Change::One(metadata.uid, serde_json::from_str::<T>(object.get())?.fact())),
     }
-    Ok(version)
+    Ok(metadata.resource_version)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+    use crate::attacher::facts::{Pod, Role};
+    use crate::kubernetes::PodObject;
+
+    /// Of a pod that has a claim, and these fields in its metadata.
+    fn pod(metadata: &str) -> Pod {
+        let line = format!(
+            r#"{{"type": "ADDED", "object": {{"metadata": {{"uid": "u", "name": "p", "resourceVersion": "7", {metadata}}},
+               "spec": {{"nodeName": "h1", "volumes": [{{"name": "v", "ephemeral": {{}}}}]}}}}}}"#
+        );
+        let told = Cell::new(None);
+        assert_eq!(pass_on::<PodObject>(line.as_bytes(), |it| told.set(Some(it))).unwrap(), "7");
+        let Some(Change::One(_, Some(pod))) = told.take() else { panic!("no pod was told of") };
+        pod
+    }
+
+    #[test]
+    fn a_pod_with_deeply_nested_fields_does_not_break_the_watch() {
+        let nested = format!("{}0{}", r#"{"f:a": "#.repeat(1000), "}".repeat(1000));
+        assert_eq!(pod(&format!(r#""managedFields": [{{"fieldsV1": {nested}}}]"#)).claims, ["p-v"]);
+    }
+
+    #[test]
+    fn an_owner_whose_name_could_lead_elsewhere_makes_no_launcher() {
+        let role = |name: &str, uid: &str| {
+            let kind = r#""apiVersion": "kubevirt.io/v1", "kind": "VirtualMachineInstance", "controller": true"#;
+            pod(&format!(r#""ownerReferences": [{{{kind}, "name": "{name}", "uid": "{uid}"}}]"#))
+                .role
+        };
+        assert_eq!(role("db", "1-a"), Role::Launcher { vm: "1-a".into(), vm_name: "db".into() });
+        for (name, uid) in
+            [("../db", "1-a"), ("db?watch=1", "1-a"), ("db", "other.1-a"), ("db", "")]
+        {
+            assert_eq!(role(name, uid), Role::Ordinary, "{name} {uid}");
+        }
+    }
+
+    #[test]
+    fn a_watch_that_is_too_old_is_an_error() {
+        let line =
+            r#"{"type": "ERROR", "object": {"metadata": {}, "code": 410, "message": "too old"}}"#;
+        let error = pass_on::<PodObject>(line.as_bytes(), |_| panic!("it has told of something"));
+        assert!(error.unwrap_err().is(StatusCode::GONE));
+    }
 }
