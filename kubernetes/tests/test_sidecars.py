@@ -23,9 +23,6 @@ class Provisioned(Scene):
     def change(self, claim: str, spec: Json) -> None:
         self.kubernetes.patch("persistentvolumeclaims", claim, {"spec": spec}, self.namespace)
 
-    def status(self, claim: str) -> Json:
-        return self.kubernetes.get("persistentvolumeclaims", claim, self.namespace)["status"]
-
     def in_baton(self, claim: str) -> Json:
         return self.storage.call("GET", f"volumes/{self.volume(claim)}")
 
