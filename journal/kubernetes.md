@@ -63,5 +63,8 @@ A late call can still cost a VM its disks, and so a restart: a dead launcher's c
 - **The attacher fences a launcher as soon as its pod has ended,** which can be before kubelet unpublishes its disks. So the plug-in's sync is too late, and only the agent's saves buffered writes.
 - **Kubelet does not unstage a file system of which it sees another mount.** A test of hot-plugging waited for that in vain.
 - **The model was first too large to run,** since connections' ids counted the calls before them. Ids that depend only on the connection made it small enough.
+- **csi-sanity found that a `ReadWriteOncePod` volume could be published twice.** Three more of its specs failed in two early runs, each because a call to Baton got 503 for over 15 s.
+  That cluster was in an emulated guest, on a machine with a load of 100, and the cause was not traced. The run for block devices that passed let the driver repeat a call for 120 s.
+- **A watch's events were parsed whole,** so a tenant's deeply nested pod could have made the attacher list every pod, again and again.
 
 Not built: group snapshots, health on claims, and a disk that joins at a destination.

@@ -1498,6 +1498,13 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | The simulator's judge of demotions | It also allows one if each survivor has heard in the last 10 s that the member has flushed nothing for half of the time to a demotion, and for at least 3 s. | Not yet reviewed. |
 | `wait_until_status_says_why` in `old_disks` | It also demands that no advice names a salvage. | Not yet reviewed. |
 
+## Block devices, and kubelets
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_device_outlives_its_agent_and_ends_with_its_export` | It had not failed. It demands a device's new size at once, where it waited, and has a step for the sync at a detach. Its first lines have moved to `machine.sh`. | Not yet reviewed. |
+| Each test of `make test-kubernetes` | It makes its pods only once their claims are bound. The scheduler had once left one unscheduled, before the driver had heard of it. | Not yet reviewed. |
+
 ## Merges that skip the log
 
 | Test | What it does now | Review |
