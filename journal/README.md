@@ -25,6 +25,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Failover](failover.md): one new target with no coordinator, and Raft without its clock.
 - [Health](health.md): one judgement for a node that is lossy, distant, starved or slow.
 - [Silence](silence.md): a calm cluster gives up on a mute peer sooner.
+- [Unanswered relays](unanswered-relays.md): it gives up sooner still if a request is waiting.
 - [Failure domains](failure-domains.md): joint consensus keeps every quorum on two nodes and in two racks.
 - [Catch-up by version](catch-up-by-version.md): one mechanism for catch-up, rebuild and damage.
 - [Forgotten epochs](bugs/L62-too-many-elections.md): a replica that can no longer be checked is set aside.

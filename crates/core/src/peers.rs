@@ -6,6 +6,7 @@
 //! | It is lost after | If |
 //! | --- | --- |
 //! | No time at all | Its port refuses connections |
+//! | 53 ms without a word | It has not answered a host's relayed request, and heartbeats have been very punctual |
 //! | 115 ms or more without a word | Another peer is still heard, and heartbeats have been [punctual](crate::silence) |
 //! | [`SILENCE`] without a round trip | Nothing else applies |
 //! | Up to [`SLACK_MAX`] more | It is sick, its replicas still speak, this shard is itself erratic, or it or many nodes have lately been starved of CPU |
@@ -88,6 +89,10 @@ pub struct Peer {
     spoke_at: Time,
     /// When TCP was last seen to resend something, either way.
     resent_at: Option<Time>,
+    /// When a host's request was first relayed to it after some word of its own.
+    relayed_at: Time,
+    /// Until then, being lost for its silence has cost it only its targets.
+    spared_until: Time,
     /// When it was dialled anew for being mute.
     redialled_at: Option<Time>,
 }
@@ -103,6 +108,11 @@ impl Peer {
 
     pub fn is_gone(&self) -> bool {
         self.is_gone
+    }
+
+    /// Whether it has been lost so quickly that it has yet to miss a heartbeat.
+    pub fn is_lost_in_haste(&self, now: Time) -> bool {
+        self.touch == Touch::Lost && !self.is_gone && now < self.spared_until
     }
 
     pub fn found_at(&self) -> Time {
@@ -176,6 +186,10 @@ impl Peer {
 
     fn last_word_at(&self) -> Time {
         self.to_echo.map_or(self.spoke_at, |heard| heard.arrived.max(self.spoke_at))
+    }
+
+    fn owes_answer(&self) -> bool {
+        self.relayed_at > self.last_word_at()
     }
 
     fn judge(&self, now: Time, monitor: &Monitor) -> Touch {
@@ -380,6 +394,10 @@ impl Peers {
     /// One of its replicas has spoken.
     pub fn note_spoken(&mut self, now: Time, shard: ShardId) -> Option<&mut Peer> {
         let peer = self.peers.get_mut(&shard)?;
+        // An answer that was long awaited may have come between two heartbeats that were on time.
+        if peer.owes_answer() && peer.touch > Touch::Lost {
+            self.punctuality.note(now, now - peer.relayed_at);
+        }
         (peer.spoke_at, peer.is_gone) = (now, false);
         Some(peer)
     }
@@ -440,6 +458,18 @@ impl Peers {
         self.lose_the_mute(now);
     }
 
+    /// A host's request has been relayed to this shard, which should answer at once. Returns whether that
+    /// has set a timer.
+    pub fn note_relay(&mut self, now: Time, shard: ShardId) -> bool {
+        let Some(peer) = self.peers.get_mut(&shard).filter(|it| !it.owes_answer()) else {
+            return false;
+        };
+        peer.relayed_at = now;
+        let due = self.punctuality.haste(peer.last_word_at(), now);
+        self.mute_at = self.mute_at.into_iter().chain(due).min();
+        due.is_some()
+    }
+
     pub fn poll_redial(&mut self) -> Option<ShardId> {
         self.to_redial.pop()
     }
@@ -464,8 +494,17 @@ impl Peers {
         let is_prompt = |peer: &Peer| {
             peer.touch > Touch::Lost && !peer.verdict.is_sick() && peer.leeway.is_none()
         };
+        let is_calm = best == Bystander::Clear && self.monitor.slack().is_zero();
+        let latest_word_at = self.peers.values().map(Peer::last_word_at).max().unwrap_or_default();
         for (shard, peer) in self.peers.iter_mut().filter(|(_, peer)| is_prompt(peer)) {
             let mut due = peer.last_word_at() + patience;
+            // A later word of another peer's shows that this shard's own links work.
+            if is_calm && peer.owes_answer() && latest_word_at > peer.relayed_at {
+                due = self
+                    .punctuality
+                    .haste(peer.last_word_at(), peer.relayed_at)
+                    .map_or(due, |it| it.min(due));
+            }
             if due <= now {
                 // One that was made longer ago may have met a glitch that has ended since.
                 let wait = REDIAL_TIME + 3 * peer.round_trip().min(JITTER);
@@ -474,8 +513,9 @@ impl Peers {
                 due = *peer.redialled_at.get_or_insert(now) + wait;
             }
             if due <= now {
-                tracing::info!(peer = %shard, ?patience, "a peer has fallen silent");
-                peer.touch = Touch::Lost;
+                let silence = now - peer.last_word_at();
+                tracing::info!(peer = %shard, ?silence, ?patience, "a peer has fallen silent");
+                (peer.touch, peer.spared_until) = (Touch::Lost, peer.last_word_at() + ANSWER_TIME);
                 self.changed.push(*shard);
             } else if due < now + HEARTBEAT_INTERVAL {
                 self.mute_at = Some(self.mute_at.map_or(due, |at| at.min(due)));

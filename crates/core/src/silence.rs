@@ -5,6 +5,9 @@
 //!
 //! It also looks like one whose connection is in TCP's timeout of 200 ms. So it is then dialled anew,
 //! and is lost only if that brings no word either.
+//!
+//! Heartbeats are too far apart to tell any sooner. But a host's request that is relayed to the peer should
+//! bring a word at once. So in a very punctual cluster one that brings none [shortens the wait](Punctuality::haste).
 
 use std::time::Duration;
 
@@ -15,6 +18,8 @@ use crate::tuning::{JITTER, RECENT};
 
 /// A glitch that takes a peer's heartbeat, and the redial too, has then taken one of every other peer's.
 const PATIENCE_MIN: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
+/// The least for a peer that owes an answer. With the redial, that outlasts a pause of 40 ms and the long turn after it.
+const HASTE: Duration = Duration::from_millis(38);
 /// A peer is waited for this many times as long as any heartbeat has lately been late.
 const MARGIN: u32 = (SILENCE.as_millis() / HEARTBEAT_INTERVAL.as_millis()) as u32;
 
@@ -69,6 +74,13 @@ impl Punctuality {
         };
         let patience = least.max(MARGIN * self.lateness[0].max(self.lateness[1])) + slack;
         (patience < SILENCE).then_some(patience)
+    }
+
+    /// When to give up on a peer that has not spoken since a request was relayed to it.
+    pub fn haste(&self, last_word_at: Time, relayed_at: Time) -> Option<Time> {
+        let is_punctual = MARGIN / 2 * self.lateness[0].max(self.lateness[1]) <= HASTE;
+        // The host has waited for the rest before it asked.
+        is_punctual.then(|| (last_word_at + HASTE).max(relayed_at + HASTE / 2))
     }
 }
 

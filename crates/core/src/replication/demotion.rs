@@ -107,6 +107,7 @@ fn is_overdue(cx: &Context, group: &Group, voter: &Member) -> bool {
 fn would_demote(cx: &Context, group: &Group, member: &Member, span: Duration) -> bool {
     let others = || group.other_voters();
     missed_for(cx, member).or_else(|| stuck_for(cx, member)) >= Some(span)
+        && !cx.peers.get(member.shard).is_some_and(|peer| peer.is_lost_in_haste(cx.now))
         && !(cx.absences.trusts_flushes() && others().all(|it| cx.identity.is_trusting(it.disk)))
         // From then on each write needs both survivors, even if this member is the first to recover.
         && Duration::from_micros(cx.health().flush_us.into()) < STUCK_AFTER

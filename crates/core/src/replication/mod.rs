@@ -168,6 +168,9 @@ impl Replica {
         match self.election.target(cx, &self.group) {
             Some(target) if may_relay(caller, &request) => {
                 cx.stats.relayed += 1;
+                if cx.peers.note_relay(cx.now, target.shard) {
+                    cx.agenda.stir();
+                }
                 cx.send_peer(target.shard, PeerMessage::Relay { origin: caller.party, request });
             }
             target => {

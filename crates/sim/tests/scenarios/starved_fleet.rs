@@ -9,6 +9,8 @@ use baton_store::Config;
 
 use super::*;
 
+mod silences;
+
 const NODES: usize = 10;
 const RACKS: usize = 5;
 const HOSTS: usize = 4;
@@ -232,28 +234,6 @@ fn pauses_that_go_round_move_only_the_first_racks_targets() -> Verdict {
         .into_iter()
         .zip(0..)
         .try_for_each(|((lasts, every), seed)| goes_round(seed, Fault::Pause, lasts, every))
-}
-
-/// T200.
-#[test]
-fn one_nodes_pause_slows_no_later_failover_of_other_nodes() -> Verdict {
-    let stall = |is_paused: bool| -> Verdict<Duration> {
-        let mut fleet = Fleet::new(0)?;
-        if is_paused {
-            fleet.world.inflict(Fault::Pause(0), ms(600));
-        }
-        fleet.write_for(ms(12_000))?;
-        let (rack, rest): (Vec<_>, Vec<_>) =
-            fleet.world.everyone().into_iter().partition(|it| rack(1).contains(it));
-        fleet.world.partition(&rack, &rest, FOREVER);
-        fleet.longest_wait = Duration::ZERO;
-        fleet.write_for(ms(2500))?;
-        Ok(fleet.longest_wait)
-    };
-    let (calm, after_a_pause) = (stall(false)?, stall(true)?);
-    println!("a silent rack stalls for {calm:?}, and for {after_a_pause:?} after a pause");
-    assert!(after_a_pause <= calm + ms(50));
-    Ok(())
 }
 
 #[test]
