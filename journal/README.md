@@ -57,6 +57,8 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Masks of trimmed sectors](sector-masks.md): the edge of a trim is kept beside the map, and needs no room.
 - [A cold log](cold-log.md): why write-back in place overran a virtual disk, and where scattered blocks go instead.
 - [A long log](long-log.md) in its place writes less, and dirties more fresh space. So only block devices [adopt segments](adopted-segments.md).
+- [Preallocated folders](preallocated-folders.md), and why io_uring's worker stays.
+- [Large reads, and a first fill](large-requests.md).
 - [Early direct writes](early-direct-writes.md), which later commits overlap.
 - [One pool of drives](pool-of-drives.md): no allocation table on disk, detours, and marks.
 - [Using every drive](every-drive.md): writes dealt in turn, logs that move, and discards.

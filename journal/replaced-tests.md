@@ -1511,3 +1511,9 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | --- | --- | --- |
 | `a_replica_that_waits_for_room_still_repairs_its_damage`, `damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up` | They took the end of a merge to mean that its rotten block had been repaired. A loose block is now [read after its row has merged](sliced-walks.md). So they wait for the merge, the finding and the repair, all within the same 10 s. | Not yet reviewed. |
 | `an_expulsion_writes_off_no_last_copy…` | Its rotten volume is no longer on the node whose drives it slows. That node passed for failing in 3 runs of 8, and the refusal then named the other volume. | Not yet reviewed. |
+
+## A test's drive that left a read's buffer unfilled
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| The store's `costs` | Its drive gives zeros for unwritten blocks, where it left the buffer as it was. [Buffers are now used again](large-requests.md). No limit or workload has changed. | |

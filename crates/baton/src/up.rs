@@ -52,6 +52,9 @@ pub struct Up {
     /// The most that each node stores, such as 10G, split evenly over its drives [default: the whole file system]
     #[arg(long, value_name = "SIZE", value_parser = size::parse)]
     capacity: Option<u64>,
+    /// Each node takes all of its capacity from the file system at its start
+    #[arg(long, requires = "capacity")]
+    preallocate: bool,
     /// How long a node may be away before its replicas are rebuilt elsewhere [default: 600]
     #[arg(long, value_name = "SECONDS")]
     repair_grace: Option<u64>,
@@ -89,6 +92,7 @@ impl Up {
             controllers: self.controllers.unwrap_or(or.controllers),
             etcd: self.etcd.clone().unwrap_or(or.etcd),
             capacity_bytes: self.capacity.or(or.capacity_bytes),
+            preallocate: self.preallocate || or.preallocate,
             repair_grace_s: self.repair_grace.or(or.repair_grace_s),
             hold_down_s: or.hold_down_s,
             emulate: or.emulate,

@@ -84,6 +84,9 @@ fn text(layout: &Layout, member: &Member) -> String {
         if let Some(capacity) = shape.capacity_bytes {
             config["capacity"] = json!(capacity);
         }
+        if shape.preallocate {
+            config["preallocate"] = json!(true);
+        }
     }
     toml::to_string(&config).expect("a config holds no null")
 }

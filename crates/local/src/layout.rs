@@ -30,6 +30,9 @@ pub struct Shape {
     pub etcd: Vec<String>,
     /// Of each node, split evenly over its drives. Without it, each takes the whole file system for its own.
     pub capacity_bytes: Option<u64>,
+    /// Each node takes all of that at its start.
+    #[serde(default)]
+    pub preallocate: bool,
     /// How long a node may be away before its replicas are rebuilt elsewhere.
     pub repair_grace_s: Option<u64>,
     /// How long after the start, or a fault, nothing is balanced.
@@ -52,6 +55,7 @@ impl Default for Shape {
             controllers: 1,
             etcd: Vec::new(),
             capacity_bytes: None,
+            preallocate: false,
             repair_grace_s: None,
             hold_down_s: None,
             emulate: None,

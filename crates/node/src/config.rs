@@ -67,6 +67,14 @@ pub struct Config {
     /// How many bytes it may use, split evenly over `drives`. The default is all that they have.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub capacity: Option<u64>,
+    /// Folders take all of `capacity` from their file systems, and are then used as block devices are.
+    ///
+    /// In memory at the peak it saved a seventh of the nodes' CPU, and a fifth of the write p99. It is off
+    /// since it needs `capacity`, writes all of that once, and adopts segments, which has been far slower on
+    /// a virtual disk that several nodes share. Turn it on where each folder has a drive of its own
+    /// (journal/preallocated-folders.md).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub preallocate: bool,
     /// Lets anyone who can reach the metrics port slow or fail its drives. For tests only.
     ///
     /// It gains tests a slow or failing drive, and no speed; none was measured. It is off since
@@ -111,6 +119,8 @@ pub enum ConfigError {
     Drives,
     #[error("`runtime` must be outside `data` and `drives`, or it would go back in time with them")]
     Runtime,
+    #[error("`preallocate` needs `capacity`, which says how much to take")]
+    Preallocate,
 }
 
 impl Config {
@@ -132,6 +142,7 @@ impl Config {
         let is_stored =
             |it: &PathBuf| self.drives.iter().chain([&self.data]).any(|on| it.starts_with(on));
         require(!self.runtime.as_ref().is_some_and(is_stored), ConfigError::Runtime)?;
+        require(!self.preallocate || self.capacity.is_some(), ConfigError::Preallocate)?;
         require(!self.controllers.is_empty(), ConfigError::NoController)
     }
 

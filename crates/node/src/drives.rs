@@ -58,6 +58,7 @@ struct List {
     /// Of each drive.
     capacity_bytes: Option<u64>,
     rating: Option<Rating>,
+    preallocates: bool,
     entries: Vec<Entry>,
     /// A drive inside the data folder has been written off in this run.
     has_data_drive_failed: bool,
@@ -378,6 +379,7 @@ impl List {
             spare,
             capacity_bytes,
             rating: config.rating(),
+            preallocates: config.preallocate,
             entries: Vec::new(),
             has_data_drive_failed: false,
             unsaved_since: None,
@@ -439,6 +441,7 @@ impl List {
         if let (Ok(device), Some(rating)) = (&device, self.rating) {
             device.emulate(rating);
         }
+        device.iter().filter(|_| self.preallocates).for_each(FileDevice::preallocate);
         match self.entries.iter_mut().find(|entry| entry.path == path) {
             Some(entry) => entry.device = device,
             None => self.entries.push(Entry { path: path.into(), device }),

@@ -25,7 +25,7 @@
 //! | `layout` | Addresses, and the fixed blocks at the start of a drive. |
 //! | `sums` | The keyed checksums of blocks, pages and frames. |
 //! | `drive` | The traits for a drive and its queue, and the real ones. |
-//! | `io` | A shard's operations in flight, and its counts of them. |
+//! | `io`, `read_buffers` | A shard's operations in flight, its counts of them, and their memory. |
 //! | `space` | The pool: the drives, their free space, and how full the node is. |
 //! | `log` | Frames, group commit, segments and the root; reading them back; the cold log. |
 //! | `index` | Volumes, their maps and the layers of those, as a function of the changes. |
@@ -55,6 +55,7 @@ mod pace;
 mod prezero;
 mod probe;
 mod promotion;
+mod read_buffers;
 mod recount;
 mod recovery;
 mod rotation;

@@ -65,6 +65,7 @@ impl Stage {
             drives_per_node,
             cpus,
             capacity_bytes,
+            preallocate: workload.cluster.preallocate,
             repair_grace_s: workload.cluster.grace_s,
             hold_down_s: workload.cluster.hold_down_s,
             emulate: workload.cluster.emulate.clone(),

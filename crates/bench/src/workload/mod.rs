@@ -65,6 +65,8 @@ pub struct Shape {
     pub hosts: usize,
     /// Of each node, split evenly over its drives.
     capacity_gib: Option<f64>,
+    #[serde(default)]
+    pub preallocate: bool,
     #[serde(default = "number::<1>")]
     pub drives_per_node: usize,
     /// Each drive's figures, and how many times smaller the nodes' caches are.
@@ -164,6 +166,8 @@ impl Workload {
         amount("age", workload.age)?;
         amount("capacity_gib", workload.cluster.capacity_gib.unwrap_or(0.0))?;
         require(workload.cluster.capacity_bytes() != Some(0), "capacity_gib must be more than 0")?;
+        let has_size = !workload.cluster.preallocate || workload.cluster.capacity_gib.is_some();
+        require(has_size, "preallocate needs capacity_gib")?;
         require(workload.cluster.drives_per_node > 0, "a node needs at least 1 drive")?;
         for (key, value) in workload.cluster.emulate.iter().flatten() {
             let known = format!("emulate has no {key}, only {}", EMULATED.join(", "));

@@ -50,7 +50,12 @@ pub trait Device: Clone {
     fn provisioning(&self) -> Provisioning;
     /// Whether a write to space that it has not lately written may cost much more than an overwrite.
     fn prefers_overwrites(&self) -> bool {
-        matches!(self.provisioning(), Provisioning::Thin { .. })
+        matches!(self.provisioning(), Provisioning::Thin { .. }) && !self.is_preallocated()
+    }
+    /// Whether it is thin, but is to take all of its capacity ahead of need, and keep that. An allocation
+    /// may then write zeros, so it must have ended before the room is used.
+    fn is_preallocated(&self) -> bool {
+        false
     }
     /// On a thin device, ranges outside of which nothing takes up room.
     fn allocated(&self) -> io::Result<Vec<Range<u64>>>;

@@ -115,6 +115,8 @@ struct Job {
     of_base: Option<Box<Patch>>,
     /// `None` until it has had to wait for a page.
     prefetch: Option<Prefetch>,
+    /// What its latest read of blocks has found. If that is all of them, they need not be joined.
+    last_run: Bytes,
     /// Those that it waits for, of pages and of blocks.
     reads: usize,
 }
@@ -893,6 +895,7 @@ impl Jobs {
         self.next_job += 1;
         if let Some(prefetch) = job.prefetch.as_mut().map(std::mem::take) {
             job.blocks.iter_mut().for_each(|block| block.take_from(&prefetch, engine.sum_key()));
+            job.last_run = prefetch.into_last().unwrap_or_default();
         }
         let mut first = 0;
         while first < job.blocks.len() {
@@ -970,6 +973,7 @@ impl Jobs {
                 self.read_run(engine, id, &mut job, at..at + 1);
             }
         }
+        job.last_run = data.clone().unwrap_or_default();
         self.wait_or_conclude(engine, id, job);
     }
 
@@ -1004,7 +1008,7 @@ impl Jobs {
                 self.answer_read(
                     ticket,
                     volume,
-                    is_whole.then(|| join(job.blocks)).ok_or(Incomplete),
+                    is_whole.then(|| join(job.blocks, job.last_run)).ok_or(Incomplete),
                 )
             }
             Task::Gather(ticket, _) | Task::GatherSnapshot(ticket, ..) => {
@@ -1076,8 +1080,8 @@ impl Jobs {
 
 impl Job {
     fn new(key: ExtentKey, task: Task, overlay: Overlay) -> Self {
-        let (pages, blocks, outline, of_base, prefetch, reads) = Default::default();
-        Self { key, task, pages, blocks, outline, overlay, of_base, prefetch, reads }
+        let (pages, blocks, outline, of_base, prefetch, last_run, reads) = Default::default();
+        Self { key, task, pages, blocks, outline, overlay, of_base, prefetch, last_run, reads }
     }
 
     /// For a task that reads through the layers: its blocks, by the rows that hold them.
@@ -1228,12 +1232,16 @@ fn may_merge<Q: Queue>(engine: &Engine<Q>) -> bool {
     engine.takes_data() || engine.space() == Space::Exhausted
 }
 
-fn join(mut blocks: Vec<Block>) -> Payload {
+fn join(mut blocks: Vec<Block>, run: Bytes) -> Payload {
     blocks.sort_by_key(|block| block.number);
     let sums =
         blocks.iter().map(|it| if it.data.is_some() { it.crc } else { checksum(&ZEROS) }).collect();
     if let [Block { data: Some(data), .. }] = &blocks[..] {
         return Payload { data: data.clone(), sums };
+    }
+    let starts = blocks.iter().map(|it| it.data.as_deref().map(<[u8]>::as_ptr));
+    if starts.eq(run.chunks(BLOCK_BYTES).map(|it| Some(it.as_ptr()))) {
+        return Payload { data: run, sums };
     }
     let parts: Vec<_> = blocks.iter().map(|it| it.data.as_deref().unwrap_or(&ZEROS)).collect();
     Payload { data: parts.concat().into(), sums }

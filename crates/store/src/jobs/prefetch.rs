@@ -58,6 +58,10 @@ impl Prefetch {
         self.0[read].data = data;
     }
 
+    pub fn into_last(mut self) -> Option<Bytes> {
+        self.0.pop()?.data
+    }
+
     /// Once all reads have ended: what was found there, if any of them covered it.
     pub fn found(&self, at: Location) -> Option<Option<Bytes>> {
         let run = self.0.iter().find(|it| (it.start..it.start.plus(it.blocks)).contains(&at))?;

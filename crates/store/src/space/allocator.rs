@@ -27,6 +27,8 @@ pub enum Half {
 pub struct Allocator {
     geometry: Geometry,
     is_thin: bool,
+    /// It keeps all of its quota backed, though it is thin.
+    is_preallocated: bool,
     halves: [Range<u32>; 2],
     /// The most slabs that may be backed, by the configuration; and by the device's free space.
     quota: u64,
@@ -76,6 +78,7 @@ impl Allocator {
         let mut allocator = Self {
             geometry,
             is_thin: matches!(provisioning, Provisioning::Thin { .. }),
+            is_preallocated: false,
             halves: [first..middle, middle..end],
             quota,
             device_limit: 0,
@@ -129,6 +132,20 @@ impl Allocator {
 
     pub fn is_thin(&self) -> bool {
         self.is_thin
+    }
+
+    pub fn preallocate(&mut self) {
+        assert!(self.is_thin, "a thick device has all of its room");
+        self.is_preallocated = true;
+    }
+
+    pub fn is_preallocated(&self) -> bool {
+        self.is_preallocated
+    }
+
+    /// Whether it would give back a free slab that is not needed.
+    pub fn may_discard(&self) -> bool {
+        !self.is_preallocated || self.backed > self.quota
     }
 
     pub fn is_bound_by_free_space(&self) -> bool {
@@ -313,6 +330,17 @@ impl Allocator {
             .then(|| self.begin(self.next_unbacked(Half::Logs)))
     }
 
+    /// The next slab of a preallocated drive that has yet to be backed. The halves get equal parts.
+    pub fn begin_preallocation(&mut self) -> Option<u32> {
+        if !self.is_preallocated || self.backed >= self.quota {
+            return None;
+        }
+        let half =
+            [Half::Logs, Half::Homes].into_iter().min_by_key(|it| self.free_slabs_in(*it))?;
+        let fresh = || (self.obtainable_slabs() > 0).then(|| self.next_unbacked(half));
+        self.unknown.min().or_else(fresh).map(|slab| self.begin(slab))
+    }
+
     fn next_unbacked(&self, half: Half) -> u32 {
         let hole = self.holes.range(self.halves[half as usize].clone()).next();
         hole.unwrap_or(self.frontiers[half as usize])
@@ -334,6 +362,12 @@ impl Allocator {
         } else {
             self.holes.insert(slab)
         };
+    }
+
+    /// Its operation may yet write to the slab, which so stays out of use.
+    pub fn abandon_backing(&mut self, slab: u32) {
+        self.finish_backing(slab, false);
+        self.holes.remove(slab);
     }
 
     /// The slab to give back next: a free one of this half, or with `None` an unknown one.

@@ -281,10 +281,12 @@ impl<D: Device> Lease<D> {
         self.change(|ledger, shard| ledger.set_granted(shard, 0));
     }
 
-    /// A fresh slab for the log, if that would lie on a thin device.
+    /// A fresh slab for the log, if that would lie in room that has never been written.
     pub fn take_thin_slab(&mut self) -> Option<Slab> {
-        let is_thin =
-            |it: &DriveView<D>| matches!(it.device.provisioning(), Provisioning::Thin { .. });
+        let is_thin = |it: &DriveView<D>| {
+            matches!(it.device.provisioning(), Provisioning::Thin { .. })
+                && !it.device.is_preallocated()
+        };
         let take =
             |it: &mut Ledger<D>, shard| it.take_slab(shard, Claim::Spare(Half::Logs), Bits::NONE);
         self.drives().iter().all(is_thin).then(|| self.change(take))?

@@ -812,8 +812,9 @@ impl<D: Device> Ledger<D> {
         2 * self.emergency_slabs() + u64::from(self.shards()) + self.cushion_slabs().div_ceil(2)
     }
 
-    /// The next operation that the stock needs. Its end must be reported.
-    pub fn next_provision(&mut self, may_discard: bool) -> Option<Provision> {
+    /// The next operation that the stock needs. Its end must be reported. What can wait is left out unless
+    /// it `is_running`.
+    pub fn next_provision(&mut self, is_running: bool) -> Option<Provision> {
         let drives = self.active().count().max(1) as u64;
         let owed_slabs = self.owed_units().div_ceil(self.geometry.slab_units());
         let homes = owed_slabs + if self.data_units() > 0 { STOCK_SLABS } else { 1 };
@@ -832,6 +833,7 @@ impl<D: Device> Ledger<D> {
             .values_mut()
             .filter(|it| !it.has_failed && !it.is_paused && it.allocator.is_thin())
         {
+            let may_shrink = drive.allocator.may_discard() || !drive.is_active();
             for (half, wanted) in halves {
                 let wanted = if drive.is_active() { wanted.div_ceil(drives) } else { 0 };
                 let (free, stock) =
@@ -843,6 +845,7 @@ impl<D: Device> Ledger<D> {
                 stock.least_surplus = stock.least_surplus.min(free.saturating_sub(wanted + kept));
                 stock.to_discard = stock.to_discard.min(free.saturating_sub(wanted + kept));
                 if stock.to_discard > 0
+                    && may_shrink
                     && !(has_just_enough && half == Half::Logs)
                     && drive.allocator.free_slabs() > (logs + homes).div_ceil(drives)
                 {
@@ -869,14 +872,19 @@ impl<D: Device> Ledger<D> {
                 return Some(Provision { slab: drive.slab(number), errand: Errand::Back });
             }
         }
-        for drive in self.drives.values_mut().filter(is_usable).filter(|_| may_discard) {
+        for drive in self.drives.values_mut().filter(is_usable).filter(|_| is_running) {
+            if drive.is_active()
+                && let Some(number) = drive.allocator.begin_preallocation()
+            {
+                return Some(Provision { slab: drive.slab(number), errand: Errand::Back });
+            }
             if drive.allocator.is_thin()
                 && let Some(number) = drive.allocator.begin_discard(None)
             {
                 return Some(Provision { slab: drive.slab(number), errand: Errand::Discard });
             }
         }
-        let Some((number, half)) = discardable.filter(|_| may_discard) else {
+        let Some((number, half)) = discardable.filter(|_| is_running) else {
             return self.drives.values_mut().filter(is_usable).find_map(|drive| {
                 let number = drive.allocator.begin_retry()?;
                 Some(Provision { slab: drive.slab(number), errand: Errand::Retry })
@@ -917,6 +925,9 @@ impl<D: Device> Ledger<D> {
             // It must not meet new data, so its slab stays out of use.
             Errand::Discard if result == Err(ErrorKind::TimedOut) => return,
             Errand::Discard => return drive.allocator.finish_discard(slab.number),
+            _ if result == Err(ErrorKind::TimedOut) && drive.allocator.is_preallocated() => {
+                return drive.allocator.abandon_backing(slab.number);
+            }
             Errand::Back | Errand::Retry => {}
         }
         drive.allocator.finish_backing(slab.number, result.is_ok());

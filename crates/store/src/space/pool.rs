@@ -489,12 +489,15 @@ impl<D: Device> Pool<D> {
         // A process that was killed may have left writes that replay would see, and take for durable.
         device.run(&mut Operation::Flush).map_err(failure)?;
         let allocated = device.allocated().map_err(failure)?;
-        let allocator = Allocator::new(
+        let mut allocator = Allocator::new(
             self.identity.geometry,
             device.provisioning(),
             capacity_bytes,
             &allocated,
         );
+        if device.is_preallocated() {
+            allocator.preallocate();
+        }
         self.ledger.lock().add(name, device, label, allocator);
         Ok(())
     }

@@ -8,6 +8,7 @@ use baton_store::{Config, DriveState};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
+use crate::memory_disk::MemoryDisk;
 use crate::pools::{VOLUME, disk, state};
 use crate::rig::{Rig, payload};
 
@@ -28,7 +29,10 @@ impl Scattered {
     }
 
     fn on(drives: u64, are_block_devices: bool, cold_log_bytes: u64) -> Self {
-        let disks = (0..drives).map(|seed| disk(seed, are_block_devices)).collect();
+        Self::with((0..drives).map(|seed| disk(seed, are_block_devices)).collect(), cold_log_bytes)
+    }
+
+    fn with(disks: Vec<MemoryDisk>, cold_log_bytes: u64) -> Self {
         let mut rig = Rig::open(disks, Config { cold_log_bytes, ..Config::tiny() }).unwrap();
         rig.create(VOLUME);
         for first in (0..BLOCKS).step_by(64) {
@@ -202,6 +206,19 @@ fn fill_up_quickly(is_block_device: bool) {
         rig.zero(VOLUME, Blocks { first: BLOCKS, count: first });
         rig.flush();
         rig.wait_until("room in the log", |store| store.takes_writes());
+        it.rig = it.rig.lose_power();
+        assert_eq!(it.refused(), 0);
+    }
+}
+
+#[test]
+fn in_a_preallocated_folder_the_cold_log_adopts_segments_through_power_cuts() {
+    let folder = disk(0, false);
+    folder.drive().is_preallocated = true;
+    let mut it = Scattered::with(vec![folder], 1 << 30);
+    for _ in 0..3 {
+        it.overwrite(2 * BLOCKS);
+        assert!(it.rig.store.stats().adopted_segments > 20);
         it.rig = it.rig.lose_power();
         assert_eq!(it.refused(), 0);
     }

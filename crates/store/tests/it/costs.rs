@@ -40,7 +40,9 @@ impl Device for CountingDisk {
         match operation {
             Operation::Read { buffer, .. } => {
                 for (offset, block) in offsets.zip(buffer.chunks_mut(BLOCK_BYTES)) {
-                    blocks.get(&offset).into_iter().for_each(|kept| block.copy_from_slice(kept));
+                    block.copy_from_slice(
+                        blocks.get(&offset).map_or(&[0; BLOCK_BYTES], |it| &it[..]),
+                    );
                 }
             }
             Operation::Write { buffer, .. } => {

@@ -78,6 +78,7 @@ pub struct Drive {
     pub fails_flushes: bool,
     /// It is a block device of its size, and not a file system.
     pub is_thick: bool,
+    pub is_preallocated: bool,
     /// Writes of the label, the roots and the marks fail.
     pub has_bad_header: bool,
     /// Every write gets ENOSPC, even one to room that it has.
@@ -131,6 +132,7 @@ impl Drive {
             garbles: None,
             fails_flushes: false,
             is_thick: false,
+            is_preallocated: false,
             has_bad_header: false,
             is_out_of_room: false,
             is_dead: false,
@@ -322,6 +324,10 @@ impl Device for MemoryDisk {
             true => Provisioning::Thick { size_bytes: drive.size_bytes },
             false => Provisioning::Thin { free_bytes: drive.free_bytes() },
         }
+    }
+
+    fn is_preallocated(&self) -> bool {
+        self.drive().is_preallocated
     }
 
     fn allocated(&self) -> io::Result<Vec<Range<u64>>> {
