@@ -84,14 +84,26 @@ Without gaps the shards are busy for 66 to 91% of the time, in turns of about 95
 The four busiest shards of twelve have over half of the tail. So no gaps at all nearly halve the p50, hardly move the p99, and cost a sixth more CPU.
 They matter to a disk that bursts at QEMU's depth of 16, which needs a mean under 1 ms. It is then still about a fifth short.
 
+Then the rule below, in one binary with switches, on a machine with 0.3 to 1% of steal. Each run is in order, and the starred ones were in its first, disturbed minutes.
+
+| | Write p50, ms | Write p99, ms | IOPS for each busy core |
+| --- | --- | --- | --- |
+| `peak.toml`: 400 µs, as in 0.3.0 | 2.03*, 1.81 | 8.8*, 3.56 | 3,676*, 3,874 |
+| 400 µs, and none for deep queues | 1.57 | 3.33 | 3,778 |
+| **200 µs, and none for deep queues** | 2.12*, 1.28, 1.28 | 12.7*, 3.08, 3.02 | 3,351*, 3,662, 3,626 |
+| No gaps | 1.05*, 1.02 | 7.4*, 3.39 | 3,487*, 3,551 |
+| `peak-bursts.toml`: 400 µs | 1.82 | 788 | 3,984 |
+| **200 µs, and none for deep queues** | 1.39, 1.34 | 329, 315 | 3,664, 3,776 |
+
 ## Decision
 
 The gap grows to 200 µs while a thread works for over 0.45 of its time. It ends early for no message, but a drive is heard at once, and work that is due is never put off.
 
 There is none for 10 ms after a shard has seen six requests of one disk in a turn, or six entries that are not committed. Nor is there while it [spins](spinning.md).
 
-This is a trade. In the runs above, 200 µs had the p99 of no gaps for a tenth less CPU. Against 400 µs, as in 0.3.0, it took 0.45 ms off the p99 for 6% more. Lighter loads have no gaps.
-**Half of the peak's p50 and p99 for no more CPU is missed.**
+This is a trade. Against 0.3.0's gaps it takes 30% off the peak's p50, about 14% off its p99, and 60% off that of the bursts, for 6% more CPU.
+Against no gaps it is close: 3% less CPU and perhaps a lower p99, but a quarter more in the p50, and longer queues in bursts. Lighter loads have no gaps.
+**Half of the peak's p50 and p99 for no more CPU is missed,** and so is a tenth of the bursts' p99.
 
 ## What went wrong
 
