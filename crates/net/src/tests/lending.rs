@@ -35,8 +35,12 @@ fn each_lines_messages_arrive_whole_and_in_order_whichever_thread_moves_them() {
             nodes[line].endpoint.send(host.party, message.clone());
             let Message::Reply(reply) = message else { unreachable!() };
             sent[line].push(reply);
-            let members = nodes.iter_mut().chain([&mut host]);
-            members.filter(|_| random.random_bool(0.5)).for_each(Member::turn);
+            // Nodes that seldom read leave a loan with messages that its socket had no room for.
+            let chance = [0.5, 0.02][seed as usize % 2];
+            nodes.iter_mut().filter(|_| random.random_bool(chance)).for_each(Member::turn);
+            if random.random_bool(0.5) {
+                host.turn();
+            }
         }
         let [a, b, c] = &mut nodes;
         run_until([&mut host, a, b, c], |all| {
