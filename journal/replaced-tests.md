@@ -1517,3 +1517,9 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | Test | What it does now | Review |
 | --- | --- | --- |
 | The store's `costs` | Its drive gives zeros for unwritten blocks, where it left the buffer as it was. [Buffers are now used again](large-requests.md). No limit or workload has changed. | |
+
+## A judge that left a write no time
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| The simulator's demand for progress | Moves must end, and each volume must then take a write, all within 10 s of the healing. It looked every 50 ms. In seed 1400011776 a move ended 30 ms before the deadline, so the write was sent at the deadline itself. In its last 50 ms it now looks after every turn. No limit has changed. | |

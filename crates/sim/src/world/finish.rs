@@ -297,7 +297,9 @@ impl World {
                 self.describe_write_offs();
             }
             require!(Progress, self.now < deadline, "{failure}");
-            self.run_for(GLANCE.min(deadline - self.now))?;
+            // What is demanded next may have to be done by the same deadline, so the last glance ends early.
+            let is_last = deadline - self.now <= GLANCE;
+            self.run_until(GLANCE.min(deadline - self.now), |world| is_last && done(world))?;
         }
         Ok(())
     }
