@@ -65,4 +65,5 @@ The bold rows. `host/vhost_user` has them, and its requests take the same way th
 ## Figures
 
 A Linux guest with two ext4 disks moved 100 times under libvirt 9.0, checking its page cache after each move, and its file systems were checked at the end. In 34 of the moves the source's agent was killed, was restarted, or was killed with its relay during pre-copy. Nothing was wrong.
+But that check of the page cache proves little: it also passes with the logging of reads taken out, since Linux zeroes each page that it hands out, and QEMU sees that. The scripted guests' tests and the fuzz target do catch that fault.
 The gain in speed has not been measured yet: `workloads/hot-disk.toml` is for that.
