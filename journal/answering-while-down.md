@@ -55,3 +55,5 @@ Reads waited, and were then right, if those drives were away, failed their reads
 Reads were stale if the log's drive was empty or read as zeros, as they were before this change. That is [the limit of two old disks](../docs/LIMITS.md#disks).
 
 Five blackouts under load each emptied a drive. No answer was wrong, and none needed an operator. On a very busy machine the longest wait was 10.6 s from the nodes' start.
+
+In ten more blackouts one node outlasted the others, and came back with a drive blank or away. Its peers took 16 entries from it, and no answer was wrong. With the drive away, some volumes waited for its return.

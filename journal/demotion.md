@@ -71,3 +71,7 @@ With a quarter of the nodes, volumes and load, and 60 agents, on cores of their 
   The write-off could be approved unasked there, but the volume would need the command all the same, and the drive could then no longer return.
 - Only a member that was still placed got its vote back, so one that returned during its own rebuild had none ([T44](bugs/T44-a-returned-replica-never-votes.md)).
 - At first the vote came back only once the member had caught up. A large volume was exposed for that long.
+
+## What a tester found
+
+On real processes a node was away for 34 s, and a second was killed 0.5 to 3 s after its return. Drives also failed or hung for 36 s. Every read was right, beside clones, reverts and trims of sectors.

@@ -36,3 +36,7 @@ Messages and events for it gather meanwhile. No thread is started until then, so
 ## What went wrong
 
 One disk gains nothing, since its target's shard is the limit. Its reads take twice the agent's CPU for that.
+
+## What a tester found
+
+Four disks of one host streamed 10 GB of verified writes, on two of these threads. Nodes were killed, paused and cut off, and the agent was handed over and kept short of descriptors. No request failed, and none took over 0.3 s. A renewal of keys was not tried.

@@ -39,3 +39,7 @@ It is no default. It needs a size, and adoption has [lost badly](adopted-segment
 ## What went wrong
 
 The first runs on a new machine were up to twice as slow as later ones, whatever the build. Its memory had never been touched. Compare only runs that follow a warm one.
+
+## What a tester found
+
+The setting was switched on and off across 15 crashes under load, beside five restarts of all nodes as after a reboot. Every read was right, and no block was counted as damaged. That was in tmpfs. A full file system was not tried.

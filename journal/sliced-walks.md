@@ -49,3 +49,7 @@ It rises with the data, and with the number of a volume's layers that wait. A no
 - An emergency checkpoint is one turn by design. So is the doubt of a whole store, which reads every chunk's summary.
 - A volume's missing blocks and masks are copied whole at its first change in a checkpoint, and the former are one record of it. After a write-off those lists grow with the volume.
 - A catch-up over a time in which every chunk has changed opens them all.
+
+## What a tester found
+
+On real processes, guests overwrote scattered blocks while snapshots were taken, deleted, cloned and reverted to. Every read was right, and no node counted a damaged block, through eight blackouts that dropped unflushed writes, five write-offs on running nodes, and an upgrade from 0.3.0 with crashes. With rot on one node, every read was right too. The scrub's saved place was not tried.

@@ -38,3 +38,7 @@ In the simulator's fleet of ten nodes, a silent node or rack stalls a write for 
 A node that stops for 55 to 120 ms out of a very clear sky now loses its busy targets, once. That pause then ends the short wait for 5 to 10 s.
 
 Five of 2,000 seeds, which demote with no delay, then demoted a voter that had not missed one heartbeat. A peer that is lost this way now keeps its vote until it has.
+
+## What a tester found
+
+It was only read, since a busy machine turns it off. A target that has no room for requests drops a relayed one unanswered, but the redial then brings its word.

@@ -20,3 +20,7 @@ From version 21 the target tells how much of its base a clone has replaced. That
 
 `a_full_replica_takes_the_missed_writes_that_let_its_base_go`, and `a_replica_catches_up_on_a_node_that_stays_full_if_it_has_missed_more_trims_than_writes`.
 `a_full_replica_keeps_its_whole_copy_though_the_clone_has_replaced_a_base_that_it_shares` guards against L285.
+
+## What a tester found
+
+A node at 93% missed trims of half of a volume, and a write to each other MiB. The other two nodes were then lost. Its copy could be salvaged as a whole one each time: for a plain volume, a clone, and one whose snapshot had been deleted, whether or not the guest wrote on.
