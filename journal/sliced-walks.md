@@ -44,10 +44,23 @@ It rises with the data, and with the number of a volume's layers that wait. A no
 | A checkpoint's frozen copy; a rewind; a removal | A pointer for each GiB of each layer. The rows are freed a chunk at a time |
 | Merges, compaction, promotion, folding, a drain | Paid for from [the turn's budget](one-budget.md) |
 
+## Numbers
+
+All are from a busy machine. By `scale walks`, on a shard of 0.1 TB with seven dailies and eight volumes, in CPU time:
+
+| | Turns | p99 | The longest |
+| --- | --- | --- | --- |
+| A write-off | 9,608 | 0.4 ms | 23 ms |
+| A merge | 13,738 | 0.3 ms | 0.8 ms |
+| What has changed in one volume | 1 | | 1.1 ms |
+| Freeing a volume | 1,208 | 0.6 ms | 1 ms |
+
+On real processes, deleting a snapshot of which 40% had been overwritten copied 663 MiB in 19 s. A neighbour's p99 went from 8.8 to 13.6 ms, which is 1.55 times, where it had risen five times. That is one run of a development build, so the goal of 1.5 is not shown either way.
+
 ## What is left
 
 - An emergency checkpoint is one turn by design. So is the doubt of a whole store, which reads every chunk's summary.
-- A volume's missing blocks and masks are copied whole at its first change in a checkpoint, and the former are one record of it. After a write-off those lists grow with the volume.
+- A volume's missing blocks and masks are copied whole at its first change in a checkpoint, and the former are one record of it. After a write-off those lists grow with the volume ([T239](bugs/T239-missing-blocks-in-one-record.md)).
 - A catch-up over a time in which every chunk has changed opens them all.
 
 ## What a tester found
