@@ -17,7 +17,7 @@ A full follower counted as needed whenever no majority had room for new data. Bu
 
 One that waits for room is needed only if no majority has room for an overwrite.
 
-If both followers are full and behind, both are sent a write that either has room for. That is from reading. It takes a node that fills again just after it has had room for some new writes, and before it has caught up.
+If both followers are full and behind, both are sent a write that either has room for. That is [H622](H622-overwrites-exhaust-one-of-two-followers-that-are-behind.md).
 
 ## Tests
 

@@ -520,6 +520,35 @@ fn overwrites_take_no_room_on_a_full_follower_that_the_other_two_can_do_without(
     });
 }
 
+/// Node 1 misses the lead's blocks. It then has room for one more write, which node 2 misses.
+#[test]
+fn overwrites_take_no_room_on_a_full_follower_beside_another_that_is_behind_and_has_them() {
+    baton_known_bug::known_bug!("H622" fails with "it took blocks that it had missed");
+    let leave = |bytes| Ailments { free_bytes: Some(bytes), ..Ailments::default() };
+    tell_in(&Shape { size_blocks: (EXTENTS + 1) * 256, ..shape() }, |world| {
+        rest(world)?;
+        make_scarce(world, &[1])?;
+        write_all_of(world, LEAD)?;
+        make_scarce(world, &[2])?;
+        let slow = Ailments { read_delay: ms(400), ..Ailments::default() };
+        world.inflict(Fault::Disk(TARGET, slow), ms(3000));
+        world.inflict(Fault::Disk(1, leave(24 << 20)), FOREVER);
+        wait(world, ms(5000), "it has room", |world| space_of(world, 1) == Space::Ample)?;
+        world.request(Verb::Write, LEAD, EXTENTS * EXTENT_SECTORS..(EXTENTS + 1) * EXTENT_SECTORS);
+        drain(world, ms(5000))?;
+        world.inflict(Fault::Disk(1, leave(1 << 20)), FOREVER);
+        world.run_for(ms(5000))?;
+
+        let used_bytes = |world: &World| world.store(1).map(|it| it.used_bytes(LEAD));
+        let before = used_bytes(world);
+        write_all_of(world, LEAD)?;
+        world.run_for(ms(3000))?;
+        assert_eq!(world.refused_for_space(), 0);
+        assert!(used_bytes(world) == before, "it took blocks that it had missed");
+        Ok(())
+    });
+}
+
 /// What the agent does not take waits in the VM's socket.
 /// T175.
 #[test]
