@@ -1519,3 +1519,11 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | Test | What it does now | Review |
 | --- | --- | --- |
 | The simulator's demand for progress | Moves must end, and each volume must then take a write, all within 10 s of the healing. It looked every 50 ms. In seed 1400011776 a move ended 30 ms before the deadline, so the write was sent at the deadline itself. In its last 50 ms it now looks after every turn. No limit has changed. | Model-reviewed: as strict. The move and the write must both still end within the same 10 s. That seed has only 30 ms to spare. Its move waits for the [write-off of a dead drive](bugs/H27-a-power-cut-that-kills-a-drive.md#what-is-left), which comes 9.8 s after the healing, and ends 0.16 s after that. |
+| The simulator's demand for progress | Moves must end, and each volume must then take a write, all within 10 s of the healing. It looked every 50 ms. In seed 1400011776 a move ended 30 ms before the deadline, so the write was sent at the deadline itself. In its last 50 ms it now looks after every turn. No limit has changed. | Model-reviewed: as strict. The move and the write must both still end within the same 10 s. That seed has only 30 ms to spare, and nobody has traced why its move takes so long. |
+
+## The tails of a starved fleet (T220, T260)
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_starved_and_lossy_fleet_that_loses_a_rack…` | Its seed 0 is a test of its own, which is expected to fail for T260, within 10.5 s and with no needless move. The others are seeds 1 to 3, with the same story and limits. | Not yet reviewed. |
+| `no_queue_stands_still_late…` | It runs seed 26, since seed 2 no longer shows T220. That one is back in T41's test. | Not yet reviewed. |

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. No answer is wrong, and no target moves. It is the tail of [T41](T41-half-the-cpu-at-the-peak.md).
+Open. No answer is wrong. It is the tail of [T41](T41-half-the-cpu-at-the-peak.md).
 
 ## How it showed
 
@@ -17,6 +17,9 @@ It fails in just the same way without loose blocks and rewinds. These are seeds 
 So version 21 is not the cause. The code of 0.3.0 was run only on seeds 0 to 5, with 6.9 to 8.4 s. Three of those wait just as long at version 20 today.
 Its [constants were chosen on nine seeds](../making-up-turns.md), so it probably has this tail too. That was not shown.
 
+A wider run shows more. At cc6224a4, 6 of seeds 6 to 45 wait for 10.4 to 13.2 s, and seeds 28 and 43 move three and six targets.
+Twelve of those seeds ran at bca39853 too, chosen mostly for having failed. Three waited for 11.3, 14.4 and 22.3 s, and seed 28 failed the check on moves or another before it.
+
 ## Cause
 
 It is known only in part. In all three runs, the longest wait rises to about 7 s within 20 s, and the busiest volumes come to have all 32 of their writes with the agent.
@@ -28,4 +31,4 @@ None yet. Two more constants tuned on these seeds would only hide it again. Judg
 
 ## Tests
 
-`no_queue_stands_still_late_in_a_long_shortage_of_cpu` runs seed 2, and is expected to fail. T41's test keeps the other five, with the same limits.
+`no_queue_stands_still_late_in_a_long_shortage_of_cpu` runs seed 26, and is expected to fail. It waits for 11.3 s at both of those commits. Seed 2 no longer shows it, and T41's test has its six seeds again, with the same limits.

@@ -153,22 +153,39 @@ fn nodes_that_are_all_starved_by_turns_keep_their_targets() -> Verdict {
     })
 }
 
+/// Returns the rack too.
+fn lose_a_rack_when_starved_and_lossy(seed: u64) -> Verdict<(Fleet, Vec<Pid>)> {
+    let mut fleet = Fleet::new(seed)?;
+    (0..NODES + HOSTS).for_each(|machine| fleet.spoil_links(machine, ms(8), 4));
+    fleet.spoil_links(NODES, ms(200), 4);
+    fleet.world.inflict(Fault::Uplink { from: NODES, bytes_per_s: 5_000_000 }, FOREVER);
+    fleet.starve_all();
+    fleet.write_for(ms(10_000))?;
+    let (rack, rest): (Vec<_>, Vec<_>) =
+        fleet.world.everyone().into_iter().partition(|&it| it < NODES && it % RACKS == 0);
+    fleet.world.partition(&rack, &rest, FOREVER);
+    fleet.write_for(ms(15_000))?;
+    Ok((fleet, rack))
+}
+
 #[test]
 fn a_starved_and_lossy_fleet_that_loses_a_rack_moves_only_that_racks_targets() -> Verdict {
-    (0..3).try_for_each(|seed| {
-        let mut fleet = Fleet::new(seed)?;
-        (0..NODES + HOSTS).for_each(|machine| fleet.spoil_links(machine, ms(8), 4));
-        fleet.spoil_links(NODES, ms(200), 4);
-        fleet.world.inflict(Fault::Uplink { from: NODES, bytes_per_s: 5_000_000 }, FOREVER);
-        fleet.starve_all();
-        fleet.write_for(ms(10_000))?;
-        let (rack, rest): (Vec<_>, Vec<_>) =
-            fleet.world.everyone().into_iter().partition(|&it| it < NODES && it % RACKS == 0);
-        fleet.world.partition(&rack, &rest, FOREVER);
-        fleet.write_for(ms(15_000))?;
+    (1..4).try_for_each(|seed| {
+        let (mut fleet, rack) = lose_a_rack_when_starved_and_lossy(seed)?;
         fleet.assert_only_slowed(&rack);
         Ok(())
     })
+}
+
+#[test]
+fn no_write_outlasts_the_promise_when_a_starved_and_lossy_fleet_loses_a_rack() -> Verdict {
+    baton_known_bug::known_bug!("T260" fails with "a write waited for");
+    let (mut fleet, rack) = lose_a_rack_when_starved_and_lossy(0)?;
+    // The mark excuses neither of these.
+    assert!(fleet.longest_wait < ms(10_500), "the stall has grown");
+    assert_eq!(fleet.needless_changes(&rack), 0);
+    fleet.assert_only_slowed(&rack);
+    Ok(())
 }
 
 /// A write then takes 1.2 s at best, and the busy disks have full queues.
@@ -325,7 +342,7 @@ fn lose_half_of_the_cpu(seed: u64) -> Verdict<Fleet> {
 /// T41.
 #[test]
 fn nodes_that_lose_half_of_their_cpu_at_their_peak_keep_every_queue_moving() -> Verdict {
-    for seed in [0, 1, 3, 4, 5] {
+    for seed in 0..6 {
         lose_half_of_the_cpu(seed)?.assert_only_slowed(&[]);
     }
     Ok(())
@@ -334,7 +351,7 @@ fn nodes_that_lose_half_of_their_cpu_at_their_peak_keep_every_queue_moving() -> 
 #[test]
 fn no_queue_stands_still_late_in_a_long_shortage_of_cpu() -> Verdict {
     baton_known_bug::known_bug!("T220" fails with "a write waited for");
-    let mut fleet = lose_half_of_the_cpu(2)?;
+    let mut fleet = lose_half_of_the_cpu(26)?;
     // The mark excuses neither of these.
     assert!(fleet.longest_wait < ms(12_000), "the stall has grown");
     assert_eq!(fleet.needless_changes(&[]), 0);
