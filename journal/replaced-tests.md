@@ -1506,7 +1506,7 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | Test | What it does now | Review |
 | --- | --- | --- |
 | `a_replica_that_waits_for_room_still_repairs_its_damage`, `damage_is_repaired_in_an_extent_that_lacks_room_to_catch_up` | They took the end of a merge to mean that its rotten block had been repaired. A loose block is now [read after its row has merged](sliced-walks.md). So they wait for the merge, the finding and the repair, all within the same 10 s. Model-reviewed: stricter: the rot must now be found and repaired within those 10 s too. |
-| `an_expulsion_writes_off_no_last_copy…` | Its rotten volume is no longer on the node whose drives it slows. That node passed for failing in 3 runs of 8, and the refusal then named the other volume. Model-reviewed: **looser,** in a way that the row leaves out. It demanded that the refusal name just the rotten volume. It now takes any refusal that offers `--accept-data-loss`. |
+| `an_expulsion_writes_off_no_last_copy…` | Its rotten volume is no longer on the node whose drives it slows. That node passed for failing in 3 runs of 8, and the refusal then named the other volume. Model-reviewed: **looser,** in a way that the row leaves out. It demanded that the refusal name just the rotten volume. It now takes any refusal that offers `--accept-data-loss`. As the reviewer asked, it demands that again, and repeats the command until then. |
 
 ## A test's drive that left a read's buffer unfilled
 

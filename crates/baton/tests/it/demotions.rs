@@ -334,7 +334,12 @@ fn an_expulsion_writes_off_no_last_copy_of_blocks_that_have_rotted_unnoticed() {
         let plan = cluster.api.get("nodes/n2/expulsion").body;
         plan["waiting"] == 1 && plan["at_risk"]["first"][0] != "disk"
     });
-    cluster.baton("node expel n2").failed(4, "--accept-data-loss");
+    // The other volume is at risk whenever its slowed node passes for failing.
+    wait_until("it was refused for the rotten volume alone", || {
+        let ran = cluster.baton("node expel n2");
+        assert_eq!(ran.code, Some(4), "{ran:?}");
+        ran.stderr.contains("1 volumes: db")
+    });
 }
 
 /// H132.

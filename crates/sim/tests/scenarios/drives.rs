@@ -66,6 +66,19 @@ fn a_reboot_beside_a_log_on_a_dead_drive_waits_for_no_write_off() {
     });
 }
 
+/// A log that moves needs its root on two drives.
+#[test]
+fn a_reboot_waits_for_no_write_off_beside_a_node_that_has_one_drive_left() {
+    baton_known_bug::known_bug!("T230" fails with "still unanswered after 10s");
+    tell_of_drives(3, |world| {
+        [0, 1].into_iter().for_each(|bay| world.kill_drive(NODE, bay));
+        world.inflict(Fault::PowerOff(2), ms(1));
+        world.inflict(Fault::PowerOff(TARGET), ms(1));
+        world.request(Verb::Write, LEAD, 0..8);
+        drain(world, ms(10_000))
+    });
+}
+
 #[test]
 fn an_emptied_drive_costs_the_shard_whose_log_it_held_and_what_else_was_on_it() {
     // One drive alone can't show that a log never left it.
