@@ -1525,5 +1525,5 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `a_starved_and_lossy_fleet_that_loses_a_rack…` | Its seed 0 is a test of its own, which is expected to fail for T260, within 10.5 s and with no needless move. The others are seeds 1 to 3, with the same story and limits. | Not yet reviewed. |
-| `no_queue_stands_still_late…` | It runs seed 26, since seed 2 no longer shows T220. That one is back in T41's test. | Not yet reviewed. |
+| `a_starved_and_lossy_fleet_that_loses_a_rack…` | Its seed 0 is a test of its own, which is expected to fail for T260, within 10.5 s and with no needless move. The others are seeds 1 to 3, with the same story and limits. Model-reviewed: **weaker.** Seed 0 passed before, and the test was not wrong. It may now miss the promise by 0.5 s, until T260 is fixed. The other seeds are as strict, and one is new. |
+| `no_queue_stands_still_late…` | It runs seed 26, since seed 2 no longer shows T220. That one is back in T41's test. Model-reviewed: stricter. Seed 2 has the full limits again, and the marked test keeps its bounds. |
