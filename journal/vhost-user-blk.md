@@ -62,6 +62,10 @@ The bold rows. `host/vhost_user` has them, and its requests take the same way th
 - An agent's restart unmaps all guest memory that it has touched, and so takes longer beside large guests. That has not been measured.
 - It has been tried with QEMU 7.2 under TCG only.
 
+## What a tester found
+
+Scripted guests kept 40 requests in flight through 1,550 stops and 320 migrations, while agents were killed and handed over, and nodes were killed, paused and filled. Every read was right. QEMU, the log of pages and a killed relay were not tried.
+
 ## Figures
 
 A Linux guest with two ext4 disks moved 100 times under libvirt 9.0, checking its page cache after each move, and its file systems were checked at the end. In 34 of the moves the source's agent was killed, was restarted, or was killed with its relay during pre-copy. Nothing was wrong.
