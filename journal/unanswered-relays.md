@@ -2,7 +2,7 @@
 
 ## Status
 
-Current. It adds to [silence](silence.md).
+Current. It adds to [silence](silence.md). **The aim of 70 ms is missed:** a silent rack stalls for 76 to 85.
 
 ## Problem
 
@@ -33,7 +33,16 @@ The shorter wait applies only while all of these hold:
 
 In the simulator's fleet of ten nodes, a silent node or rack stalls a write for 57 to 60 ms, in place of 109. Six pauses of 40 ms, glitches of one node for up to 30 ms, and glitches of all for 20 to 90 ms move no target.
 
+On real processes, `peak-silences.toml` ran three times at 5cb2768c, in memory on 32 quiet cores, with a stale build profile. No build without this change ran beside it.
+
+| | Longest stall, ms | Targets moved |
+| --- | --- | --- |
+| A silent rack | 84, **85**, 76 | Its own, once each |
+| Each of 18 pauses of 40 ms | 52 to **188**; the median is 141 | None |
+
 ## What went wrong
+
+A pause of 40 ms stalls some request for three times as long. That was not traced. The likely cause is the redial, which now falls just before the node wakes. It is answered in time, and replaces a connection that still has messages in it.
 
 A node that stops for 55 to 120 ms out of a very clear sky now loses its busy targets, once. That pause then ends the short wait for 5 to 10 s.
 
