@@ -1519,7 +1519,6 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | Test | What it does now | Review |
 | --- | --- | --- |
 | The simulator's demand for progress | Moves must end, and each volume must then take a write, all within 10 s of the healing. It looked every 50 ms. In seed 1400011776 a move ended 30 ms before the deadline, so the write was sent at the deadline itself. In its last 50 ms it now looks after every turn. No limit has changed. | Model-reviewed: as strict. The move and the write must both still end within the same 10 s. That seed has only 30 ms to spare. Its move waits for the [write-off of a dead drive](bugs/H27-a-power-cut-that-kills-a-drive.md#what-is-left), which comes 9.8 s after the healing, and ends 0.16 s after that. |
-| The simulator's demand for progress | Moves must end, and each volume must then take a write, all within 10 s of the healing. It looked every 50 ms. In seed 1400011776 a move ended 30 ms before the deadline, so the write was sent at the deadline itself. In its last 50 ms it now looks after every turn. No limit has changed. | Model-reviewed: as strict. The move and the write must both still end within the same 10 s. That seed has only 30 ms to spare, and nobody has traced why its move takes so long. |
 
 ## The tails of a starved fleet (T220, T260)
 
@@ -1527,3 +1526,16 @@ Each relied on scattered blocks under a snapshot [taking a unit each](loose-bloc
 | --- | --- | --- |
 | `a_starved_and_lossy_fleet_that_loses_a_rack…` | Its seed 0 is a test of its own, which is expected to fail for T260, within 10.5 s and with no needless move. The others are seeds 1 to 3, with the same story and limits. Model-reviewed: **weaker.** Seed 0 passed before, and the test was not wrong. It may now miss the promise by 0.5 s, until T260 is fixed. The other seeds are as strict, and one is new. |
 | `no_queue_stands_still_late…` | It runs seed 26, since seed 2 no longer shows T220. That one is back in T41's test. Model-reviewed: stricter. Seed 2 has the full limits again, and the marked test keeps its bounds. |
+
+## The judges and the simulated world, from 0.3.0 to 2d836a9a
+
+A second reviewer read the whole diff of `workloads`, `check`, `.config`, the benchmark's checker, and the simulator's `check` and `world`. No existing workload, and nothing in `check`, `.config` or that checker, has changed.
+The rows above cover the changes to the judges of history, demotions, catch-ups, progress and refusals, and their verdicts stand. So three judges are **looser** than at 0.3.0, each by a rule that has changed: a parked write, a voter that can't flush, and a rewind.
+Trims of whole blocks are again held to 10 s, as the first reviewer asked. These changes had no row:
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `World::set_expelled` | Every node knows of an expulsion at once. | Model-reviewed: no judge has changed. The world is **kinder** than a real cluster, whose nodes learn of it from the roster, each in its own time. |
+| `World::relay_questions` | A node that waits for a write-off answers the doubts in another's report. | Model-reviewed: no judge has changed. The world is **kinder** here too: the question arrives even if the report is lost, or that node is cut off. Only the answer takes the network. |
+| `World::finish` | It also recounts each node's space. | Model-reviewed: stricter. |
+| `hand_over`, `finalise`, `distrust_flushes`, `rewind`; boxed heartbeats | New ways to act, and the same matches on a new type. | Model-reviewed: as strict. |

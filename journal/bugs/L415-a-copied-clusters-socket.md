@@ -22,4 +22,5 @@ One more handshake for each command. An agent of 0.3.0 gives no description, and
 
 ## What a tester found
 
-It was only read. Each command that writes asks, and its attachment's name is random.
+A real cluster ran beside its copy, with the same paths, and had volumes of the names that were to be made. `volume import` and `backup restore`, sent to the copy, each exited 2 and changed nothing.
+A standby's update asks in the same way, which was only read.

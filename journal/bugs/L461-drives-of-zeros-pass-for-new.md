@@ -31,4 +31,5 @@ One case is past telling: the catalog is lost too, and no other node is up to sh
 
 ## What a tester found
 
-It was only read, and no way was found to label a drive that may hide a pool. Block devices were not tried.
+No way was found to label a drive that may hide a pool. On real processes, all three nodes lost their data folders while their drives read as zeros: once with two folders each, and once with loop devices.
+In a third run two nodes did, and the catalog was lost too. Each time the nodes waited and wrote nothing, and the volume read right once the drives were back.

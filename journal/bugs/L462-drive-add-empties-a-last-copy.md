@@ -27,4 +27,7 @@ No command reads blocks back from a written-off drive yet.
 
 ## What a tester found
 
-It was only read. A written-off block device that reads as zeros at the moment of `drive add` counts as blank, and nothing can tell it from one.
+A drive with last copies was added again by a link, a bind mount, `..` and a second file system over the same files, both while it worked and while it failed. Each was refused, and so was its removal.
+
+Two cases were only read. A written-off block device that reads as zeros at the moment of `drive add` counts as blank, and nothing can tell it from one.
+And the check leaves out remnants. So a written-off drive that has a remnant's last blocks is emptied once the node's volumes are whole.

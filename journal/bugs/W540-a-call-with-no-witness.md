@@ -27,4 +27,5 @@ The test showed a second way. A repeat at another controller has nothing to comm
 
 ## What a tester found
 
-The fix was only read. No way was found to a confirmed call without its witnesses while two racks are up.
+A rack counts as up only if the controller hears from it. One that was cut off from all three running nodes answered `undrain` and an invitation with 200 at once, and so with no witness.
+The guides now say so. The remedy is the one that they already gave: rebuild with `--force` after restoring a controller's machine.
