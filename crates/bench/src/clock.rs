@@ -4,7 +4,7 @@
 //! clock. A VM stays with one worker and on that worker's machine, so no check ever compares times
 //! from two machines. Their clocks are aligned only so that they begin and end the load together.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
 
@@ -44,6 +44,11 @@ impl Clock {
 
     pub fn at(self, monotonic: i64) -> Micros {
         (monotonic - self.origin).max(0) as Micros
+    }
+
+    /// For matching a run with records that were kept outside it.
+    pub fn unix_seconds(self, time: Micros) -> f64 {
+        UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64() + seconds(time) - seconds(self.now())
     }
 
     pub async fn sleep_until(self, time: Micros) {

@@ -6,7 +6,9 @@ use std::ops::Range;
 
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
+use strum::Display;
 
+use crate::check::Context;
 use crate::clock::{Micros, SECOND};
 use crate::history::{Handoff, History, Kind, Op, Outcome, Purpose};
 
@@ -87,6 +89,41 @@ pub struct Second {
     pub bytes: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum Phase {
+    Fill,
+    Load,
+    Moves,
+    ReadBack,
+}
+
+impl Phase {
+    fn of(purpose: Purpose) -> Option<Self> {
+        match purpose {
+            Purpose::Fill => Some(Self::Fill),
+            Purpose::Load => Some(Self::Load),
+            Purpose::Handoff | Purpose::Migration | Purpose::AfterAbort => Some(Self::Moves),
+            Purpose::ReadBack => Some(Self::ReadBack),
+            Purpose::Zombie => None,
+        }
+    }
+}
+
+/// One disk's requests in the timed part.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LoadedDisk {
+    pub volume: String,
+    /// Its VM's last host, and its replicas' nodes at the end.
+    pub host: String,
+    pub nodes: Vec<String>,
+    pub requests: u64,
+    /// From when they were sent, and so without the VM's queue.
+    pub mean_served_us: Micros,
+    pub longest_us: Micros,
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
     /// The requests that were due in the timed part, and how late the driver was in seeing that.
@@ -95,6 +132,12 @@ pub struct Tally {
     pub seconds: BTreeMap<u64, Second>,
     /// Each loaded disk's slowest request.
     pub stalls: Spread,
+    pub disks: Vec<LoadedDisk>,
+    /// The two parts of a write's latency: until it was sent, and from then on.
+    pub queued_writes: Spread,
+    pub served_writes: Spread,
+    /// From the first request of each to its last answer.
+    pub phases: BTreeMap<Phase, Range<Micros>>,
     pub handoffs: Vec<Handoff>,
     pub fenced_writes: u64,
     /// How many there were of each kind.
@@ -105,15 +148,19 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// A request that has no answer by `ended` counts as having taken until then.
-    pub fn count(&mut self, history: &History, class: usize, timed: &Range<Micros>, ended: Micros) {
+    /// A request that has no answer by the run's end counts as having taken until then.
+    pub fn count(&mut self, history: &History, class: usize, timed: &Range<Micros>, run: &Context) {
         self.handoffs.extend_from_slice(&history.handoffs);
         self.count_errors("the agent closed the connection".into(), history.hangups);
         for disk in &history.disks {
             self.checked_ops += disk.ops.len() as u64;
-            let mut slowest = None;
+            let (mut slowest, mut requests, mut served) = (None, 0, 0);
             for op in &disk.ops {
                 self.count_outcome(op, history);
+                let end = op.answered.min(run.ended).max(op.due);
+                if let Some(phase) = Phase::of(op.purpose) {
+                    self.extend_phase(phase, op.due..end);
+                }
                 if op.purpose != Purpose::Load || op.outcome == Outcome::Resent {
                     continue;
                 }
@@ -123,14 +170,34 @@ impl Tally {
                     second.bytes += op.access.length;
                 }
                 if timed.contains(&op.due) {
-                    let (kind, end) = (op.access.kind, op.answered.min(ended).max(op.due));
+                    let (kind, sent) = (op.access.kind, op.sent.clamp(op.due, end));
                     self.classes.entry(class).or_default().record(kind, end - op.due);
                     self.second(op.due, timed).latencies.record(kind, end - op.due);
                     slowest = slowest.max(Some(end - stalled_since(op, end, history)));
+                    (requests, served) = (requests + 1, served + end - sent);
+                    if kind == Kind::Write {
+                        self.queued_writes.record(sent - op.due);
+                        self.served_writes.record(end - sent);
+                    }
                 }
             }
-            slowest.into_iter().for_each(|stall| self.stalls.record(stall));
+            let (Some(longest_us), Some(last)) = (slowest, disk.ops.last()) else { continue };
+            self.stalls.record(longest_us);
+            let nodes = run.replicas.get(&disk.volume).into_iter().flatten();
+            self.disks.push(LoadedDisk {
+                volume: disk.volume.clone(),
+                host: run.hosts[history.tenures[last.path.tenure as usize].host].clone(),
+                nodes: nodes.map(|node| run.nodes[*node].clone()).collect(),
+                requests,
+                mean_served_us: served / requests,
+                longest_us,
+            });
         }
+    }
+
+    fn extend_phase(&mut self, phase: Phase, by: Range<Micros>) {
+        let span = self.phases.entry(phase).or_insert(by.clone());
+        *span = span.start.min(by.start)..span.end.max(by.end);
     }
 
     fn count_outcome(&mut self, op: &Op, history: &History) {
@@ -173,6 +240,10 @@ impl Tally {
             ours.bytes += theirs.bytes;
         }
         self.stalls.add(&other.stalls);
+        self.disks.extend(other.disks);
+        self.queued_writes.add(&other.queued_writes);
+        self.served_writes.add(&other.served_writes);
+        other.phases.into_iter().for_each(|(phase, span)| self.extend_phase(phase, span));
         self.handoffs.extend(other.handoffs);
         self.fenced_writes += other.fenced_writes;
         other.errors.into_iter().for_each(|(kind, count)| self.count_errors(kind, count));

@@ -52,6 +52,7 @@ pub struct Violation {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Context {
     pub hosts: Vec<String>,
+    pub nodes: Vec<String>,
     pub outages: Vec<stalls::Outage>,
     /// Each volume's nodes.
     pub replicas: std::collections::HashMap<String, Vec<usize>>,

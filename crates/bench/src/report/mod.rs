@@ -1,6 +1,7 @@
 //! What a run found. `docs/BENCHMARK.md` explains each field.
 
 mod device;
+mod stragglers;
 mod summary;
 
 use std::collections::BTreeMap;
@@ -12,12 +13,14 @@ use serde::Serialize;
 
 use crate::clock::{Micros, SECOND, seconds};
 use crate::history::Handoff;
-use crate::tally::{Latencies, Spread, Tally};
+use crate::tally::{Latencies, LoadedDisk, Phase, Spread, Tally};
 use crate::workload::MIB;
 use crate::{Violation, Workload};
 
 use device::{Device, Drives};
 pub use device::{DeviceWork, DriveWork};
+use stragglers::Finish;
+pub use stragglers::Worker;
 pub use summary::milliseconds;
 
 const PAGE: &str = include_str!("page.html");
@@ -29,7 +32,8 @@ const SETTLING_S: f64 = 5.0;
 pub struct Findings {
     pub setup: Micros,
     pub timed: Range<Micros>,
-    pub workers: usize,
+    pub timed_from_unix_s: f64,
+    pub workers: Vec<Worker>,
     pub tally: Tally,
     pub violations: Vec<Violation>,
     pub failures: Vec<String>,
@@ -91,6 +95,8 @@ pub struct Report {
     mib_per_s: f64,
     #[serde(flatten)]
     all: Class,
+    queued_write_us: Quantiles<u64>,
+    served_write_us: Quantiles<u64>,
     classes: BTreeMap<String, Class>,
     /// The whole seconds before the first fault.
     calm: Class,
@@ -117,7 +123,11 @@ pub struct Report {
     peak_disk_mib: Option<f64>,
     full_percent: BTreeMap<String, Vec<u64>>,
     setup_s: f64,
+    timed_from_unix_s: f64,
     driver: Driver,
+    phases: BTreeMap<Phase, Finish>,
+    workers: Vec<Worker>,
+    slowest_disks: Vec<LoadedDisk>,
     events: Vec<Event>,
     seconds: Vec<Second>,
     /// Each one's start in seconds, and its length in microseconds.
@@ -255,6 +265,8 @@ impl Report {
             achieved_iops: round(done as f64 / duration_s),
             mib_per_s: round(mib(bytes) / duration_s),
             all: Class::of(&all),
+            queued_write_us: Quantiles::in_us(&tally.queued_writes),
+            served_write_us: Quantiles::in_us(&tally.served_writes),
             classes: workload.vms.iter().enumerate().map(class).collect(),
             calm: Class::of(&calm),
             handoff_us: handoff_us(|_| true),
@@ -278,8 +290,9 @@ impl Report {
             full_percent: findings.full_percent.clone(),
             peak_disk_mib: findings.peak_disk_bytes.map(mib),
             setup_s: round(seconds(findings.setup)),
+            timed_from_unix_s: round(findings.timed_from_unix_s),
             driver: Driver {
-                workers: findings.workers,
+                workers: findings.workers.len(),
                 lateness_us: Quantiles::in_us(&tally.lateness),
                 cpu_s: usage.map(|(before, after)| cpu_s(&before.driver, &after.driver)),
                 checked_requests: tally.checked_ops,
@@ -289,6 +302,9 @@ impl Report {
                 .map(|index| Second::of(index, &findings))
                 .collect(),
             handoffs: handoffs.collect(),
+            phases: stragglers::phases(&findings.workers),
+            workers: findings.workers,
+            slowest_disks: stragglers::slowest(findings.tally.disks),
             targets: findings.targets,
             balance: findings.balance,
             events,

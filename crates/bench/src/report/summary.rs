@@ -50,6 +50,7 @@ impl Report {
         for (name, class) in self.classes.iter().filter(|_| self.classes.len() > 1) {
             row(f, &format!("  {name}"), &class.write_us, from_us)?;
         }
+        row(f, "  once it is sent", &self.served_write_us, from_us)?;
         row(f, "read", &self.all.read_us, from_us)?;
         row(f, "handoff", &self.handoff_us, from_us)?;
         row(f, "  not held", &self.unheld_handoff_us, from_us)?;
@@ -85,6 +86,11 @@ impl Report {
     fn totals(&self, f: &mut Formatter) -> fmt::Result {
         let Self { achieved_iops, offered_iops, mib_per_s, fenced_writes, errors, .. } = self;
         writeln!(f, "load     {achieved_iops:.0} of {offered_iops:.0} IOPS, {mib_per_s:.1} MiB/s")?;
+        let phases = self.phases.iter().map(|(phase, it)| {
+            format!("{phase} {:.1}, {:.1}, {:.1}", it.half_s, it.nine_tenths_s, it.last_s)
+        });
+        let phases = phases.collect::<Vec<_>>().join("; ");
+        writeln!(f, "phases   half, 90% and all of the workers, in s: {phases}")?;
         let Moves { finished, held, unheld, yielded, aborted, failed } = self.moves;
         writeln!(f, "moves    {finished} finished, {aborted} aborted, {failed} failed")?;
         writeln!(

@@ -46,7 +46,7 @@ use crate::check::{Context, Violation};
 use crate::clock::{Clock, Micros, SECOND, micros};
 use crate::error::Doing;
 use crate::protocol::{Answer, Order};
-use crate::report::{Findings, Report};
+use crate::report::{self, Findings, Report};
 use crate::tally::Tally;
 use crate::{Error, Workload};
 
@@ -258,6 +258,7 @@ impl Run {
             timed = start..start + duration;
         }
         self.findings.borrow_mut().timed = timed.clone();
+        self.findings.borrow_mut().timed_from_unix_s = self.clock.unix_seconds(timed.start);
         self.workers
             .order_all(Order::Load { span: start..timed.end, timed: timed.clone() })
             .await?;
@@ -305,17 +306,20 @@ impl Run {
     async fn judge_histories(&self, ended: Micros) -> Result<(), Error> {
         let replicas = self.fleet.volumes().map(|it| (it.name.clone(), it.replicas.take()));
         let (hosts, outages) = (self.stage.hosts.clone(), self.faults.outages());
-        let context = Context { hosts, outages, replicas: replicas.collect(), ended };
+        let nodes = self.stage.nodes.clone();
+        let context = Context { hosts, nodes, outages, replicas: replicas.collect(), ended };
         let (mut tally, mut violations) = (Tally::default(), Vec::<Violation>::new());
-        for answer in self.workers.order_all(Order::Judge(context)).await? {
+        let answers = self.workers.order_all(Order::Judge(context)).await?;
+        let mut findings = self.findings.borrow_mut();
+        for (worker, answer) in self.workers.all().iter().zip(answers) {
             let Answer::Verdict(theirs, found) = answer else { return Err(Error::WorkerLost) };
+            let host = worker.hosts.first().cloned().unwrap_or_default();
+            findings.workers.push(report::Worker::of(host, &theirs));
             tally.add(*theirs);
             violations.extend(found);
         }
-        let mut findings = self.findings.borrow_mut();
         findings.tally = tally;
         findings.violations.extend(violations);
-        findings.workers = self.workers.count();
         Ok(())
     }
 

@@ -315,7 +315,7 @@ impl Engine {
         for vm in self.vms.values_mut() {
             vm.give_up();
             violations.extend(check::check(&vm.history, context));
-            self.tally.count(&vm.history, vm.class, &self.timed, context.ended);
+            self.tally.count(&vm.history, vm.class, &self.timed, context);
         }
         Answer::Verdict(Box::new(mem::take(&mut self.tally)), violations)
     }
