@@ -321,7 +321,7 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [W382](bugs/W382-a-slow-clock-reorders-a-failover.md),
   [W395](bugs/W395-slow-flushes-refuse-an-overwrite.md),
   [W396](bugs/W396-a-burst-exhausts-all-nodes.md),
-  [W397](bugs/W397-a-burst-exhausts-the-followers.md), [W461](bugs/W461-small-nodes-fill-first.md), [W530](bugs/W530-a-dead-guests-parked-write.md), [W540](bugs/W540-a-call-with-no-witness.md), [W600](bugs/W600-a-stopped-vm-takes-a-strangers-disk.md), [W462](bugs/W462-a-fast-zeroing-is-slow.md),
+  [W397](bugs/W397-a-burst-exhausts-the-followers.md), [W461](bugs/W461-small-nodes-fill-first.md), [W530](bugs/W530-a-dead-guests-parked-write.md), [W730](bugs/W730-a-read-passes-a-write-that-was-left.md), [W540](bugs/W540-a-call-with-no-witness.md), [W600](bugs/W600-a-stopped-vm-takes-a-strangers-disk.md), [W462](bugs/W462-a-fast-zeroing-is-slow.md),
   [W397](bugs/W397-a-burst-exhausts-the-followers.md), [W460](bugs/W460-nothing-shows-who-fills-a-node.md), [W461](bugs/W461-small-nodes-fill-first.md), [W462](bugs/W462-a-fast-zeroing-is-slow.md),
   [W450](bugs/W450-a-clone-of-an-unfinished-import.md), [W451](bugs/W451-a-restore-takes-a-namesake.md), [W555](bugs/W555-namesakes-from-0.2.0.md),
   [W452](bugs/W452-a-restore-lacks-a-disk.md), [W458](bugs/W458-a-restore-drops-limits.md),

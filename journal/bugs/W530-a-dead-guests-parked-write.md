@@ -23,7 +23,7 @@ That holds after an orderly disconnect too, and for the requests that an agent i
 | A read waits for a parked write that it overlaps | Not built. A living guest's read could wait for 30 s, and one that came before the write was parked would still pass it |
 | Act on each hang-up | Not built. A client goes in half a dozen places, and may have gone before its write is parked, or before a handover |
 
-As in every release, a dead client's write that is in flight may land after a new client's read, for as long as the target holds it.
+A dead client's write that was in flight could still land after a new client's read, until [W730](W730-a-read-passes-a-write-that-was-left.md) was fixed.
 
 ## Tests
 

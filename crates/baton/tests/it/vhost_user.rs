@@ -213,6 +213,30 @@ fn a_held_write_is_handed_back_at_once_and_ends_with_its_guest() {
     assert_eq!((source.guest.poll(0), arrived.read(0)), (None, 2));
 }
 
+/// W730. A write of part of a block is sent only once the rest has been read, so a read could pass it.
+#[test]
+fn a_guest_that_resets_its_disk_reads_what_its_stalled_writes_leave() {
+    let cluster = TestCluster::start();
+    let mut vm = Vm::boot(&attach(&cluster, "db"));
+    vm.write(0, 1);
+    for (byte, hands_over) in [(2, false), (3, true)] {
+        let nodes = ["n1", "n2"].map(|it| cluster.process(it));
+        nodes.iter().for_each(|it| it.pause().unwrap());
+        vm.guest.submit(0, 1, Request::Write { offset: 0, data: &[byte; 512] });
+        assert!(vm.ask(1, Request::Serial).is_ok());
+        vm.device.stop(&vm.guest).unwrap();
+        vm.guest = Guest::new(SHAPE).unwrap();
+        vm.device.start(&vm.guest).unwrap();
+        vm.guest.submit(0, 2, Request::Read { offset: 0, length: 512 });
+        assert!(vm.ask(1, Request::Serial).is_ok());
+        if hands_over {
+            cluster.hand_over("h1").ok();
+        }
+        nodes.iter().for_each(|it| it.resume().unwrap());
+        assert!(vm.answer(0).result == Ok(vec![byte; 512]), "it has read what was there before");
+    }
+}
+
 #[test]
 fn a_write_that_lacks_room_waits_until_there_is_some() {
     let cluster =

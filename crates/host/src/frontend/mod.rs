@@ -301,15 +301,20 @@ impl Frontend {
         if !self.requests.unreleased.is_empty() {
             self.cancel_orphans(now, agent);
         }
-        agent.unpark_orphans(|id| {
+        self.note_orphans(agent);
+        for (id, errno) in std::mem::take(&mut self.requests.refused) {
+            self.reply(now, id, Err(errno));
+        }
+    }
+
+    /// Call it between the last new request and the agent's turn.
+    pub fn note_orphans(&self, agent: &mut Agent) {
+        agent.note_orphans(|id| {
             self.requests.pending.get(&id).is_none_or(|it| {
                 it.is_orphan(&self.clients, &self.vhost_user)
                     || self.clients.get(&it.client).is_some_and(Client::has_hung_up)
             })
         });
-        for (id, errno) in std::mem::take(&mut self.requests.refused) {
-            self.reply(now, id, Err(errno));
-        }
     }
 
     fn receive_from_rings(&mut self, now: Time, agent: &mut Agent) {

@@ -160,6 +160,7 @@ impl Server {
     fn take_over(&mut self, Inheritance { state, mut descriptors }: Inheritance) -> io::Result<()> {
         self.agent.take_over(state.agent);
         self.frontend.restore(state.frontend, &mut descriptors)?;
+        self.frontend.note_orphans(&mut self.agent);
         self.frontend.latencies.expect_report(baton_net::now());
         // The wait is for news that came while no agent ran, or that the last one had yet to save.
         if state.shut_outs != self.shut_outs() {

@@ -103,7 +103,7 @@ fn a_write_whose_client_has_gone_is_parked_no_longer_and_nor_is_one_behind_it() 
     let mut story = Story::owner(1);
     let [first, second, living] = park_three(&mut story);
     let orphans = [first, second, story.write(1, 0, 4 * KIB, 2)];
-    story.agent.unpark_orphans(|id| orphans.contains(&id));
+    story.agent.note_orphans(|id| orphans.contains(&id));
     story.turn();
     while !story.sent().is_empty() {
         refuse_all(&mut story, &NOT_YET);

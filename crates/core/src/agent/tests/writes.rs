@@ -214,3 +214,26 @@ fn overlapping_writes_and_zeroings_land_in_order_however_long_their_reads_wait()
         assert_eq!(story.sectors(1, 64), expected, "seed {seed}");
     }
 }
+
+/// W730.
+#[test]
+fn a_read_waits_only_for_the_writes_of_its_bytes_whose_client_has_gone() {
+    let mut story = Story::owner(1);
+    let orphan = story.write(1, 0, 4 * KIB, 1);
+    story.write(1, 4 * KIB, 4 * KIB, 2);
+    let reads = [0, 1, 2].map(|block| {
+        story.last_id += 1;
+        let read = Io::Read { offset: block * 4 * KIB, length: 4 * KIB };
+        story.agent.submit(story.now, story.last_id, key(1), read);
+        story.last_id
+    });
+    story.agent.note_orphans(|id| id == orphan);
+    story.turn();
+    while story.wire.len() > 2 {
+        story.serve_one(2);
+    }
+    assert_eq!(reads.map(|id| story.result(id).is_some()), [false, true, true]);
+    story.serve_all();
+    let Some(Ok(Completion::Data(data))) = story.result(reads[0]) else { panic!("it is unread") };
+    assert_eq!(data.concat(), [1; 4096]);
+}

@@ -21,11 +21,13 @@ pub struct Purpose {
 impl Order {
     /// Reads wait until the session is open, since until then writes from the agent's last run may
     /// still land. A fenced disk need not wait: the target decides whether it may still read.
+    /// A read also waits for the writes of its bytes that a client has left behind.
     pub(super) fn start_read(&mut self, to: &mut Outlet) -> bool {
         if to.session.standing() == Standing::Opening {
             return false;
         }
-        let Some((job, op)) = self.reads.pop_front() else { return false };
+        let next = self.reads.iter().position(|(job, _)| !to.jobs.follows_orphan(*job));
+        let Some((job, op)) = next.and_then(|it| self.reads.remove(it)) else { return false };
         to.queue.post(op, Errand::Read(job, Purpose::default()));
         true
     }
