@@ -6,6 +6,7 @@
 pub mod loss;
 mod queue;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::admin::Report;
@@ -150,10 +151,19 @@ pub struct Need {
 #[derive(Clone, Debug, Default)]
 pub struct Forecast {
     accounts: Vec<(NodeId, RackId, Account)>,
+    /// The same, the roomiest first, so that a booking need not look at every node.
+    by_room: BTreeSet<Rank>,
     /// Every node's, unless there are too few racks to keep replicas apart.
     racks: BTreeMap<NodeId, RackId>,
     /// Those that some shard of each node has. A clone that moves to the node goes to that shard.
     bases: BTreeSet<(NodeId, BaseId)>,
+}
+
+/// What an account lacks, what it would have left after a copy, and its place among the accounts.
+type Rank = (u64, Reverse<i128>, usize);
+
+fn rank(at: usize, account: &Account, cost: u64) -> Rank {
+    (account.lacked_bytes(), Reverse(i128::from(account.free_bytes()) - i128::from(cost)), at)
 }
 
 /// The copies that don't fit, and the room that would let them.
@@ -169,7 +179,8 @@ impl Forecast {
         racks: BTreeMap<NodeId, RackId>,
         bases: BTreeSet<(NodeId, BaseId)>,
     ) -> Self {
-        Self { accounts, racks, bases }
+        let by_room = accounts.iter().enumerate().map(|(at, it)| rank(at, &it.2, 0)).collect();
+        Self { accounts, by_room, racks, bases }
     }
 
     /// What would be left waiting, if these copies were made in turn. One that no amount of room
@@ -200,17 +211,29 @@ impl Forecast {
 
     fn charge(&mut self, at: usize, need: &Need) -> NodeId {
         let (bytes, (node, _, account)) = (self.cost(at, need), &mut self.accounts[at]);
-        *account = account.reserving(bytes);
+        if bytes > 0 {
+            self.by_room.remove(&rank(at, account, 0));
+            *account = account.reserving(bytes);
+            self.by_room.insert(rank(at, account, 0));
+        }
         self.bases.extend(need.size.base.map(|it| (*node, it.id)));
         *node
     }
 
     /// The account that would have the most left.
     fn roomiest(&self, need: &Need) -> Option<usize> {
-        let is_apart = self.apart_from_kept(need);
-        let apart = self.accounts.iter().enumerate().filter(|(_, it)| is_apart(it.0, it.1));
-        let left = |at, it: &Account| i128::from(it.free_bytes()) - i128::from(self.cost(at, need));
-        Some(apart.min_by_key(|&(at, (.., it))| (it.lacked_bytes(), -left(at, it)))?.0)
+        let (is_apart, least_cost) = (self.apart_from_kept(need), need.size.beside(|_| true));
+        let mut best = None;
+        for &(.., at) in &self.by_room {
+            let (node, rack, account) = &self.accounts[at];
+            if best.is_some_and(|best| best < rank(at, account, least_cost)) {
+                break;
+            }
+            if is_apart(*node, *rack) {
+                best = best.into_iter().chain([rank(at, account, self.cost(at, need))]).min();
+            }
+        }
+        best.map(|(.., at)| at)
     }
 
     fn has_place(&self, need: &Need) -> bool {
@@ -219,10 +242,50 @@ impl Forecast {
     }
 
     fn apart_from_kept(&self, need: &Need) -> impl Fn(NodeId, RackId) -> bool + use<> {
-        let kept = need.shards.iter().filter(|&&shard| shard != need.from);
-        let kept: Vec<_> = kept.map(|it| (it.node, self.racks.get(&it.node).copied())).collect();
+        let place = |it: ShardId| (it.node, self.racks.get(&it.node).copied());
+        let kept = need.shards.map(|shard| (shard != need.from).then(|| place(shard)));
         move |node, rack| {
-            kept.iter().all(|&(other, its_rack)| other != node && its_rack != Some(rack))
+            kept.iter().flatten().all(|&(other, its_rack)| other != node && its_rack != Some(rack))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::{AsOf, VolumeId};
+    use rand::{RngExt, SeedableRng};
+    use rand_pcg::Pcg64Mcg;
+
+    use super::*;
+
+    fn base(number: u64) -> Base {
+        let as_of = AsOf::Detached { highest: Default::default(), last_change: 0 };
+        Base { id: BaseId { volume: VolumeId(number), as_of }, bytes: 5 * number }
+    }
+
+    #[test]
+    fn a_copy_is_booked_where_a_look_at_every_node_would_put_it() {
+        for seed in 0..200 {
+            let mut random = Pcg64Mcg::seed_from_u64(seed);
+            let rack = |node: u64| RackId(node % 4);
+            let account =
+                |it| (NodeId(it), rack(it), Account::new(100, random.random_range(0..99)));
+            let racks = (0..12).map(|it| (NodeId(it), rack(it))).collect();
+            let mut forecast = Forecast::new((0..12).map(account).collect(), racks, [].into());
+            for _ in 0..100 {
+                let shards = [(); REPLICAS]
+                    .map(|()| ShardId { node: NodeId(random.random_range(0..12)), index: 0 });
+                let base = random.random_bool(0.5).then(|| base(random.random_range(0..3)));
+                let size = Size { bytes: random.random_range(0..25), base };
+                let need = Need { from: shards[0], shards, size };
+                let is_apart = forecast.apart_from_kept(&need);
+                let apart =
+                    forecast.accounts.iter().enumerate().filter(|(_, it)| is_apart(it.0, it.1));
+                let best = apart.map(|(at, it)| rank(at, &it.2, forecast.cost(at, &need))).min();
+                let (.., at) = best.expect("two racks are left");
+                assert_eq!(forecast.roomiest(&need), Some(at), "seed {seed}");
+                forecast.charge(at, &need);
+            }
         }
     }
 }
