@@ -69,6 +69,7 @@ use crate::upkeep::leader::Leadership;
 use crate::upkeep::leftovers::Leftovers;
 use crate::upkeep::lost_disks::LostDisks;
 use crate::upkeep::moves::Mover;
+use crate::upkeep::past_migrations::PastMigrations;
 use crate::upkeep::reconciler::Reconciler;
 use crate::upkeep::removals::Removals;
 use crate::upkeep::unconfirmed::Confirmations;
@@ -305,9 +306,9 @@ impl Controller {
             &clones, &exports, &witnesses,
         );
         let auditor = Auditor::new(
-            &upkeep, &catalog, &metrics, &links, &fleet, &deletions, &remnants, &exports,
-            &leftovers,
+            &catalog, &metrics, &links, &fleet, &deletions, &remnants, &exports, &leftovers,
         );
+        let past_migrations = PastMigrations::new(&upkeep, &catalog);
         let drains = Drains::new(&catalog, &links, &fleet);
         let lost_disks = LostDisks::new(&catalog, &targets, &fleet, &registrar, &stakes);
         let approvals = Approvals::new(
@@ -368,6 +369,7 @@ impl Controller {
             &room,
             &mover,
             &auditor,
+            &past_migrations,
             &drains,
             &lost_disks,
             &removals,

@@ -167,16 +167,33 @@ impl Catalog {
     }
 
     pub async fn all<R: Row>(&self, prefix: &str) -> Result<Vec<R>, CatalogError> {
-        let mut rows: Vec<R> = Vec::new();
+        self.all_as(prefix, |row| row).await
+    }
+
+    /// What `keep` makes of each row. Only a page of the rows themselves is held at a time.
+    pub async fn all_as<R: Row, T>(
+        &self,
+        prefix: &str,
+        mut keep: impl FnMut(R) -> T,
+    ) -> Result<Vec<T>, CatalogError> {
+        let (mut kept, mut after) = (Vec::new(), None);
         loop {
-            let after = rows.last().map(Row::key);
-            let page = self.page(prefix, after.as_deref(), PAGE_ROWS).await?;
-            let is_last = page.len() < PAGE_ROWS;
-            rows.extend(page);
-            if is_last {
-                return Ok(rows);
+            let page: Vec<R> = self.page(prefix, after.as_deref(), PAGE_ROWS).await?;
+            after = page.get(PAGE_ROWS - 1).map(Row::key);
+            kept.extend(page.into_iter().map(&mut keep));
+            if after.is_none() {
+                return Ok(kept);
             }
+            // The embedded catalog's reads never wait, and would keep this thread from its other tasks.
+            tokio::task::yield_now().await;
         }
+    }
+
+    /// About how many rows a long table has, at a hundredth of the cost of counting them.
+    pub async fn estimate<R: Row>(&self) -> Result<usize, CatalogError> {
+        const { assert!(R::IS_LONG) };
+        self.admit().await?;
+        signposts::estimate(&*self.backend, path::<R>("")..path::<R>("\x7f")).await
     }
 
     /// How many rows have keys that start with `prefix`. It decodes only one of each page.

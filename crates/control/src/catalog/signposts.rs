@@ -12,6 +12,8 @@ use super::backend::{Backend, CatalogError, Value};
 
 const LEVELS: u32 = 2;
 const SPACING: usize = 128;
+/// The most that one estimate reads of a level. They stand for a million rows.
+const COUNTED_MAX: usize = 8192;
 
 /// The key and value of the row's signpost, if it gets one.
 pub fn of(path: &str) -> Option<(String, Value)> {
@@ -49,6 +51,16 @@ pub(super) async fn stretch(
         }
     }
     Ok(keys)
+}
+
+/// About how many rows there are: one in [`SPACING`] has a signpost.
+pub async fn estimate(backend: &dyn Backend, keys: Range<String>) -> Result<usize, CatalogError> {
+    let mut count = 0;
+    for level in 1..=LEVELS {
+        let signposts = key(level, &keys.start)..key(level, &keys.end);
+        count += backend.range(signposts, COUNTED_MAX).await?.len();
+    }
+    Ok(count * SPACING)
 }
 
 fn key(level: u32, path: &str) -> String {

@@ -1,13 +1,15 @@
 //! The capacity report, and the gauges for its alerts.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use baton_api::{Capacity, NodeCapacity, NodeMode, Outlook, RackCapacity, Repairability, SpaceUse};
-use baton_plan::room::Size;
 use baton_plan::room::loss::{self, Holdings, Loss};
+use baton_proto::RackId;
 use baton_proto::limits::BLOCK_BYTES;
-use baton_proto::{RackId, VolumeId};
+use tokio::sync::Mutex;
+use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use super::Room;
@@ -15,16 +17,51 @@ use super::waits::GAUGE_INTERVAL;
 use crate::catalog::rows::{Node, Volume};
 use crate::failure::{Failure, Result};
 use crate::metrics::Metrics;
+use crate::repeat::CALL_TIMEOUT;
 
 /// A report reads every volume's row, so the leader rests for this long for each before its next.
 const REST_PER_VOLUME: Duration = Duration::from_millis(10);
 
+/// The report that is being made, or that its caller has left.
+#[derive(Default)]
+pub struct ReportUnderWay(Mutex<Option<JoinHandle<Made>>>);
+
+/// With when it was ready.
+type Made = (Result<Capacity>, Instant);
+
 impl Room {
-    pub async fn capacity(&self) -> Result<Capacity> {
-        let (rows, sizes) = (self.catalog.all::<Volume>("").await?, self.reported_sizes());
-        let unmeasured_volumes =
-            rows.iter().filter(|it| !sizes.contains_key(&it.id)).count() as u64;
-        let racks = self.racks(measured(&rows, &sizes)).await?;
+    /// One report is made at a time. A large fleet's may outlast its call, and goes to the call's repeat.
+    pub async fn capacity(self: &Arc<Self>) -> Result<Capacity> {
+        let mut under_way = self.report.0.lock().await;
+        loop {
+            let is_own = under_way.is_none();
+            let this = self.clone();
+            let make = async move { (this.make_report().await, Instant::now()) };
+            let made = under_way.get_or_insert_with(|| tokio::spawn(make)).await;
+            *under_way = None;
+            let (report, made_at) = made.map_err(|_| Failure::TimedOut)?;
+            if is_own || made_at.elapsed() < CALL_TIMEOUT {
+                return report;
+            }
+        }
+    }
+
+    async fn make_report(&self) -> Result<Capacity> {
+        let (sizes, mut images, mut unmeasured_volumes) =
+            (self.reported_sizes(), HashMap::new(), 0);
+        let measure = |row: Volume| {
+            let (image, next) = (row.from_id.zip(row.from.map(|it| it.volume)), images.len());
+            unmeasured_volumes += u64::from(!sizes.contains_key(&row.id));
+            let size = sizes.get(&row.id).copied().unwrap_or_default();
+            loss::Volume {
+                shards: row.placement.shards,
+                size_bytes: row.size_blocks * BLOCK_BYTES as u64,
+                footprint_bytes: size.bytes,
+                base: size.base,
+                image: image.map(|it| *images.entry(it).or_insert(next)),
+            }
+        };
+        let racks = self.racks(self.catalog.all_as("", measure).await?).await?;
         Ok(Capacity { total: racks.iter().map(|it| it.space).sum(), racks, unmeasured_volumes })
     }
 
@@ -52,7 +89,7 @@ impl Room {
     }
 
     /// Keeps the leader's gauges up to date.
-    pub async fn watch_capacity(&self, metrics: &Metrics) {
+    pub async fn watch_capacity(self: &Arc<Self>, metrics: &Metrics) {
         let set = |racks: &[RackCapacity]| {
             let of_racks = racks.iter().map(|it| it.if_lost.room_needed_bytes);
             let of_nodes =
@@ -70,22 +107,6 @@ impl Room {
             }
         }
     }
-}
-
-fn measured(rows: &[Volume], sizes: &HashMap<VolumeId, Size>) -> Vec<loss::Volume> {
-    let mut images = HashMap::new();
-    let measured = rows.iter().map(|row| {
-        let (image, next) = (row.from_id.zip(row.from.as_ref().map(|it| &it.volume)), images.len());
-        let size = sizes.get(&row.id).copied().unwrap_or_default();
-        loss::Volume {
-            shards: row.placement.shards,
-            size_bytes: row.size_blocks * BLOCK_BYTES as u64,
-            footprint_bytes: size.bytes,
-            base: size.base,
-            image: image.map(|it| *images.entry(it).or_insert(next)),
-        }
-    });
-    measured.collect()
 }
 
 fn by_rack(mut nodes: Vec<(Node, loss::Node)>, volumes: &[loss::Volume]) -> Vec<RackCapacity> {

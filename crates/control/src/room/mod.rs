@@ -32,6 +32,9 @@ part! {
         fleet: Arc<Fleet>,
         upkeep: Upkeep,
     }
+    owns {
+        report: capacity::ReportUnderWay,
+    }
 }
 
 /// Room on some shards for one volume's fill. Unless that begins soon, the nodes take it back.

@@ -4,17 +4,15 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_api::MigrationState as State;
 use baton_proto::admin::{Command, Done};
 use baton_proto::{HostId, Party, ShardId, VolumeId};
 use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 
-use crate::Upkeep;
 use crate::attachments::exports::Exports;
-use crate::catalog::rows::{Ended, Migration, VolumeName, WRITES_MAX, now_ms};
-use crate::catalog::{Catalog, Row};
+use crate::catalog::Catalog;
+use crate::catalog::rows::VolumeName;
 use crate::deletions::Deletions;
 use crate::failure::{Failure, Result};
 use crate::members::{Fleet, Links};
@@ -34,13 +32,6 @@ const SHARDS_PER_ROUND: usize = 8;
 const TROUBLED_PER_ROUND: usize = 32;
 /// A host is reconciled when it connects, and then every this many rounds.
 const HOST_ROUNDS: u64 = 60;
-/// Clocks may be wrong, so a migration is forgotten only once this leader has also known it for this long.
-const MIGRATION_MEMORY_MIN: Duration = Duration::from_secs(3600);
-/// How many can be forgotten in that time. Ten times the target fleet makes 30,000.
-const EXPIRED_MAX: usize = 250_000;
-/// Each has two rows, and perhaps a signpost.
-const FORGOTTEN_PER_COMMIT: usize = WRITES_MAX / 3;
-const FORGOTTEN_PER_ROUND: usize = 64 * FORGOTTEN_PER_COMMIT;
 
 struct Audited {
     at: Instant,
@@ -49,7 +40,6 @@ struct Audited {
 
 part! {
     pub struct Auditor {
-        upkeep: Upkeep,
         catalog: Catalog,
         metrics: Arc<Metrics>,
         links: Arc<Links>,
@@ -63,7 +53,7 @@ part! {
 
 impl Auditor {
     pub async fn run(&self) {
-        let (mut audited, mut expired) = (HashMap::new(), (Vec::new(), Instant::now()));
+        let mut audited = HashMap::new();
         // Whatever fails in one round is found again in a later one.
         for round in 0_u64.. {
             sleep(ROUND_INTERVAL).await;
@@ -75,7 +65,6 @@ impl Auditor {
             hosts.retain(|host| host.0 % HOST_ROUNDS == round % HOST_ROUNDS);
             join_all(hosts.into_iter().map(|host| timeout(AUDIT_TIMEOUT, self.audit_host(host))))
                 .await;
-            drop(self.forget_old_migrations(&mut expired).await);
         }
     }
 
@@ -142,37 +131,5 @@ impl Auditor {
             Some(Ok(Done::Generations(exported))) => self.exports.reconcile(host, &exported).await,
             _ => Err(Failure::Silent(host.to_string())),
         }
-    }
-
-    /// It is given those that were old by the clocks, and when they were found.
-    async fn forget_old_migrations(
-        &self,
-        (expired, found_at): &mut (Vec<Ended>, Instant),
-    ) -> Result<()> {
-        let memory = Duration::from_secs(self.upkeep.migration_memory_s);
-        if expired.is_empty() {
-            let horizon_ms = now_ms().saturating_sub(memory.as_millis() as u64);
-            let horizon = Ended { at_ms: horizon_ms, migration: String::new() }.key();
-            *expired = self.catalog.before(&horizon, EXPIRED_MAX).await?;
-            *found_at = Instant::now();
-        }
-        if found_at.elapsed() < MIGRATION_MEMORY_MIN.min(memory) {
-            return Ok(());
-        }
-        // What fails is found again.
-        let old = expired.split_off(expired.len().saturating_sub(FORGOTTEN_PER_ROUND));
-        let commits: Vec<_> = old.chunks(FORGOTTEN_PER_COMMIT).map(|it| self.forget(it)).collect();
-        join_all(commits).await.into_iter().collect()
-    }
-
-    async fn forget(&self, old: &[Ended]) -> Result<()> {
-        let mut transaction = self.catalog.transaction();
-        let ids: Vec<_> = old.iter().map(|ended| ended.migration.as_str()).collect();
-        let migrations = transaction.get_each::<Migration>(&ids).await?;
-        // After a rebuild, the id may have passed to one that is under way.
-        let is_over = |it: &&Migration| !matches!(it.state, State::Open | State::Switched);
-        migrations.iter().flatten().filter(is_over).for_each(|it| transaction.delete(it));
-        old.iter().for_each(|ended| transaction.delete(ended));
-        Ok(transaction.commit().await?)
     }
 }

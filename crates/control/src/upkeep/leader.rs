@@ -17,6 +17,7 @@ use crate::upkeep::audit::Auditor;
 use crate::upkeep::drain::Drains;
 use crate::upkeep::lost_disks::LostDisks;
 use crate::upkeep::moves::Mover;
+use crate::upkeep::past_migrations::PastMigrations;
 use crate::upkeep::removals::Removals;
 use crate::upkeep::unconfirmed::Confirmations;
 use crate::upkeep::v18::Absentees;
@@ -36,6 +37,7 @@ part! {
         room: Arc<Room>,
         mover: Arc<Mover>,
         auditor: Arc<Auditor>,
+        past_migrations: Arc<PastMigrations>,
         drains: Arc<Drains>,
         lost_disks: Arc<LostDisks>,
         removals: Arc<Removals>,
@@ -61,6 +63,7 @@ impl Leadership {
         spawn! { |this|
             this.mover.clone().run(),
             this.auditor.run(),
+            this.past_migrations.run(),
             this.confirmations.run(),
             this.lost_disks.run(),
             this.absentees.run(),

@@ -10,6 +10,7 @@ pub mod leader;
 pub mod leftovers;
 pub mod lost_disks;
 pub mod moves;
+pub mod past_migrations;
 pub mod reconciler;
 pub mod removals;
 pub mod unconfirmed;
