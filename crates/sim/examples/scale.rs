@@ -2,10 +2,17 @@
 //! everything in which a rack is lost. What a node sends and holds must not grow with the fleet.
 //!
 //!     cargo run --release -p baton-sim --example scale
+//!
+//! Given a number of nodes, it instead takes 400,000 volumes and 6,000 hosts through a storm, a pileup,
+//! and a rack's absence and return:
+//!
+//!     cargo run --release -p baton-sim --example scale -- 200
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_plan::placement::{Load, Placer, Site};
+use baton_proto::VolumeId;
 use baton_sim::check::Verdict;
 use baton_sim::{Dice, Fleet, ms};
 use cap::Cap;
@@ -19,6 +26,10 @@ const HOSTS_PER_NODE: usize = 6;
 /// Eight volumes to three VMs, as 40,000 are to 15,000.
 const VM_DISKS: [usize; 3] = [2, 3, 3];
 const GLITCH: Duration = ms(3000);
+const STALL_MAX: Duration = ms(10_000);
+/// Long enough for all of a rack's replicas to be demoted.
+const ABSENCE: Duration = ms(60_000);
+const RETURN_MAX_S: u32 = 120;
 /// For a fleet ten times the size. A smaller step is allowed its share of that.
 const GROWTH_MAX: f64 = 1.5;
 
@@ -30,7 +41,68 @@ struct Figures {
 }
 
 fn main() -> Verdict {
-    compare([100, 1000], 400)
+    match std::env::args().nth(1).map(|it| it.parse().expect("a number of nodes")) {
+        Some(nodes) => weather(nodes, 6000, 400_000),
+        None => compare([100, 1000], 400),
+    }
+}
+
+#[test]
+fn only_a_lost_racks_targets_change_through_a_storm_a_pileup_and_its_return() -> Verdict {
+    weather(40, 100, 800)
+}
+
+fn weather(nodes: usize, hosts: usize, volumes: usize) -> Verdict {
+    let mut fleet = populate(nodes, hosts, volumes)?;
+    let (before, volumes) = (fleet.targets().clone(), fleet.targets().len() as u32);
+    let (rack, busy) = (Vec::from_iter(0..RACK_NODES), fleet.busy_vms());
+    println!("{nodes} nodes, {hosts} hosts, {volumes} volumes, {} busy VMs", busy.len());
+    let judge = |fleet: &mut Fleet, phase: &str, lost: &[usize]| {
+        let (changed, stall) = (changed_once(&before, fleet, lost), fleet.take_longest_stall());
+        let [served, degraded] = fleet.service();
+        println!(
+            "{phase}: longest stall {stall:.3?}; {changed} changes so far, {degraded} degraded"
+        );
+        assert!(stall <= STALL_MAX && served >= volumes);
+    };
+    judge(&mut fleet, "calm", &[]);
+
+    fleet.cut_off_hosts(GLITCH);
+    fleet.run_for(GLITCH + ms(2000))?;
+    judge(&mut fleet, "every host cut off for 3 s", &[]);
+
+    for &vm in &busy {
+        fleet.report_paths(vm);
+        fleet.migrate(vm);
+    }
+    fleet.run_for(ms(2000))?;
+    assert_eq!(fleet.open_calls(), 0);
+    judge(&mut fleet, "every busy VM reported and moved at once", &[]);
+
+    fleet.cut_off(&rack, ABSENCE);
+    fleet.run_for(ABSENCE)?;
+    judge(&mut fleet, "a rack cut off for 60 s", &rack);
+
+    let mut seconds = 0;
+    while fleet.service() != [volumes, 0] {
+        assert!(seconds < RETURN_MAX_S, "{:?} are served, and degraded", fleet.service());
+        fleet.run_for(ms(1000))?;
+        seconds += 1;
+    }
+    judge(&mut fleet, &format!("its return, which took {seconds} s"), &rack);
+    println!("{} requests checked", fleet.answered());
+    Ok(())
+}
+
+/// Asserts that each target of the `lost` nodes has changed once, and no other. Returns their number.
+fn changed_once(before: &BTreeMap<VolumeId, Vec<usize>>, fleet: &Fleet, lost: &[usize]) -> usize {
+    let mut changed = 0;
+    for (before, after) in before.values().zip(fleet.targets().values()) {
+        let is_lost = lost.contains(before.last().expect("each volume has had a target"));
+        assert_eq!(after.len(), before.len() + usize::from(is_lost), "{before:?} became {after:?}");
+        changed += usize::from(is_lost);
+    }
+    changed
 }
 
 #[test]
@@ -54,10 +126,10 @@ fn compare(nodes: [usize; 2], volumes_per_node: usize) -> Verdict {
     Ok(())
 }
 
-fn measure(nodes: usize, volumes_per_node: usize) -> Verdict<Figures> {
-    let mut fleet = Fleet::new(Dice::new(0), nodes, HOSTS_PER_NODE * nodes)?;
+fn populate(nodes: usize, hosts: usize, volumes: usize) -> Verdict<Fleet> {
+    let mut fleet = Fleet::new(Dice::new(0), nodes, hosts)?;
     let mut placer = placer(nodes);
-    let vms = nodes * volumes_per_node * VM_DISKS.len() / VM_DISKS.iter().sum::<usize>();
+    let vms = volumes * VM_DISKS.len() / VM_DISKS.iter().sum::<usize>();
     for (vm, disks) in VM_DISKS.into_iter().cycle().take(vms).enumerate() {
         fleet.add_vm(&Vec::from_iter((0..disks).map(|_| placer.place().expect("there is room"))));
         if vm % nodes == 0 {
@@ -65,6 +137,11 @@ fn measure(nodes: usize, volumes_per_node: usize) -> Verdict<Figures> {
         }
     }
     fleet.run_for(ms(4000))?;
+    Ok(fleet)
+}
+
+fn measure(nodes: usize, volumes_per_node: usize) -> Verdict<Figures> {
+    let mut fleet = populate(nodes, HOSTS_PER_NODE * nodes, nodes * volumes_per_node)?;
     fleet.take_sent();
     fleet.run_for(ms(1000))?;
     let (calm, before) = (fleet.take_sent(), fleet.targets().clone());
@@ -72,13 +149,8 @@ fn measure(nodes: usize, volumes_per_node: usize) -> Verdict<Figures> {
     let lost = Vec::from_iter(0..RACK_NODES);
     fleet.glitch(GLITCH, &lost);
     fleet.run_for(GLITCH + ms(4000))?;
-    let mut moved = 0;
-    for (before, after) in before.values().zip(fleet.targets().values()) {
-        let is_lost = lost.contains(before.last().expect("each volume has had a target"));
-        assert_eq!(after.len(), before.len() + usize::from(is_lost), "{before:?} became {after:?}");
-        moved += usize::from(is_lost);
-    }
-    let (volumes, requests, stall) = (before.len(), fleet.answered(), fleet.longest_stall());
+    let moved = changed_once(&before, &fleet, &lost);
+    let (volumes, requests, stall) = (before.len(), fleet.answered(), fleet.take_longest_stall());
     println!("{nodes} nodes, {volumes} volumes: {moved} changed target, once each, and no other");
     println!("  {requests} requests checked; the longest stall was {stall:.2?}");
     assert!(stall <= GLITCH + ms(2000));

@@ -37,10 +37,17 @@ impl Fabric {
         }
     }
 
-    /// Every connection falls silent, and is soon given up. Those that `survive` are dialled again
-    /// in their own time, once the glitch is over.
-    pub fn glitch(&mut self, now: Time, until: Time, survives: impl Fn(Pid) -> bool) {
-        for (&(a, b), is_up) in &mut self.links {
+    /// The connections that it `befalls` fall silent, and are soon given up. Those that `survive` are
+    /// dialled again in their own time, once the glitch is over.
+    pub fn glitch(
+        &mut self,
+        (now, until): (Time, Time),
+        befalls: impl Fn(Pid) -> bool,
+        survives: impl Fn(Pid) -> bool,
+    ) {
+        for (&(a, b), is_up) in
+            self.links.iter_mut().filter(|(it, _)| befalls(it.0) || befalls(it.1))
+        {
             *is_up = false;
             let down_at = now + ms(self.dice.within(300..=1200));
             self.changes.entry(down_at).or_default().push(((a, b), Link::Down));

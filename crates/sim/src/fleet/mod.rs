@@ -3,6 +3,7 @@
 //! The shards, stores, agents and checks are those of a [`World`](crate::World), but all processes
 //! move in step over a plainer network. Time on the processor is not modelled.
 
+mod calls;
 mod fabric;
 
 use std::collections::BTreeMap;
@@ -12,9 +13,10 @@ use baton_core::shard::{Memory, Shard};
 use baton_proto::admin::{AdminMessage, Command, Export, ExportedVolume, Limits};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{Generation, Grant, HostId, Link, Message, NodeId, Output, Party, RackId};
-use baton_proto::{ShardId, State, Time, VolumeId};
+use baton_proto::{Op, Record, ShardId, State, Time, VolumeId};
 use baton_store::Config;
 
+use self::calls::{Calls, Order};
 use self::fabric::Fabric;
 use crate::check::{Verdict, Wiretap};
 use crate::clock::Clock;
@@ -42,6 +44,9 @@ pub struct Fleet {
     logbook: Logbook,
     wiretap: Wiretap,
     generation: Generation,
+    /// Each VM's, on the host where it runs or is bound for.
+    exports: Vec<Export>,
+    calls: Calls,
     /// For each volume, the nodes that have reported becoming its target.
     targets: BTreeMap<VolumeId, Vec<Pid>>,
 }
@@ -61,6 +66,8 @@ impl Fleet {
             logbook: Logbook::default(),
             wiretap: Wiretap::default(),
             generation: Generation(0),
+            exports: Vec::new(),
+            calls: Calls::default(),
             targets: BTreeMap::new(),
             clocks,
         };
@@ -86,7 +93,7 @@ impl Fleet {
 
     /// Creates a VM's volumes on these shards, already owned by the next host in turn.
     pub fn add_vm(&mut self, placements: &[[ShardId; REPLICAS]]) {
-        let vm = self.generation.0 as usize;
+        let vm = self.exports.len();
         let host = self.nodes.len() + vm % self.hosts.len();
         self.generation.0 += 1;
         let grant = Grant { generation: self.generation, host: HostId(host as u64) };
@@ -99,12 +106,71 @@ impl Fleet {
             volumes,
             snapshot: None,
         };
+        self.exports.push(export.clone());
         self.command(host, Command::Export(Box::new(export)));
+    }
+
+    /// The VMs that do I/O.
+    pub fn busy_vms(&self) -> Vec<usize> {
+        (0..self.exports.len()).filter(|vm| is_busy(vm % self.hosts.len())).collect()
+    }
+
+    /// Begins to move a VM to another host that is as busy. Its guest goes on at the source until it is fenced.
+    pub fn migrate(&mut self, vm: usize) {
+        let (export, first_host) = (&mut self.exports[vm], self.nodes.len());
+        let (old, from) = (export.grant, export.grant.host.0 as Pid);
+        let to = first_host + (from - first_host + BUSY_HOSTS) % self.hosts.len();
+        self.generation.0 += 1;
+        export.grant = Grant { generation: self.generation, host: HostId(to as u64) };
+        let on = |disks: &[ExportedVolume], record: Record| {
+            Vec::from_iter(
+                disks.iter().map(|it| Order::ToTarget(it.id, Op::Commit(record.clone()))),
+            )
+        };
+        let offered = Box::new(Export { claimed: false, ..export.clone() });
+        let steps = [
+            on(&export.volumes, Record::Offer(export.grant)),
+            vec![Order::ToHost(to, Command::Export(offered))],
+            on(&export.volumes[..1], Record::Claim(export.grant)),
+            on(&export.volumes, Record::Claim(export.grant)),
+            on(&export.volumes, Record::Release(old.generation)),
+            vec![Order::ToHost(from, Command::Unexport { generation: old.generation })],
+        ];
+        self.calls.begin(steps.into());
+    }
+
+    /// Reports a failed path for each of a VM's disks.
+    pub fn report_paths(&mut self, vm: usize) {
+        let reports = self.exports[vm].volumes.iter().map(|it| Order::ToTarget(it.id, Op::Locate));
+        self.calls.begin([reports.collect()].into());
+    }
+
+    /// How many migrations and reports are unfinished.
+    pub fn open_calls(&self) -> usize {
+        self.calls.open()
+    }
+
+    /// Cuts every host off for a while.
+    pub fn cut_off_hosts(&mut self, span: Duration) {
+        self.fabric.glitch((self.now, self.now + span), |pid| pid >= self.nodes.len(), |_| true);
+    }
+
+    /// Likewise these nodes, which go on running.
+    pub fn cut_off(&mut self, nodes: &[Pid], span: Duration) {
+        self.fabric.glitch((self.now, self.now + span), |pid| nodes.contains(&pid), |_| true);
+    }
+
+    /// By the nodes' latest reports: how many volumes are served, and how many of those are degraded.
+    pub fn service(&self) -> [u32; 2] {
+        let reports = self.nodes.iter().filter_map(|node| Some(node.shard(0)?.report()));
+        reports.fold([0; 2], |[served, degraded], it| {
+            [served + it.targets, degraded + it.degraded.count]
+        })
     }
 
     /// Cuts every path for a while. The `lost` nodes never come back.
     pub fn glitch(&mut self, span: Duration, lost: &[Pid]) {
-        self.fabric.glitch(self.now, self.now + span, |pid| !lost.contains(&pid));
+        self.fabric.glitch((self.now, self.now + span), |_| true, |pid| !lost.contains(&pid));
         lost.iter().for_each(|&node| drop(self.take_shard(node)));
     }
 
@@ -112,6 +178,11 @@ impl Fleet {
         let end = self.now + span;
         while self.now < end {
             self.now = self.now + STEP;
+            let target_of = |volume| *self.targets[&volume].last().expect("it has had a target");
+            for (to, message) in self.calls.take_messages(target_of) {
+                self.wiretap.observe(CONTROL, self.party(to), &message)?;
+                self.deliver(CONTROL, to, Input::Message(message));
+            }
             for (to, from, input) in self.fabric.step(self.now) {
                 self.deliver(self.party(from), to, input);
             }
@@ -133,11 +204,11 @@ impl Fleet {
         &self.targets
     }
 
-    /// The longest that any request has waited, answered or not.
-    pub fn longest_stall(&self) -> Duration {
+    /// The longest that any request has waited, answered or not, since this was last asked.
+    pub fn take_longest_stall(&mut self) -> Duration {
         let guests = self.hosts.iter().flat_map(|host| host.guests.values());
         let waits = guests.filter_map(|guest| Some(self.now - guest.waiting_since()?));
-        waits.fold(self.logbook.longest_stall, Duration::max)
+        waits.fold(std::mem::take(&mut self.logbook.longest_stall), Duration::max)
     }
 
     pub fn answered(&self) -> u64 {
@@ -205,7 +276,7 @@ impl Fleet {
                 self.nodes[pid].turn(0, now, clock)?
             }
             Some(host) => {
-                let load = if host % BUSY_HOSTS == 0 { &BUSY } else { &Load::IDLE };
+                let load = if is_busy(host) { &BUSY } else { &Load::IDLE };
                 self.hosts[host].turn((now, clock), load, &mut self.logbook, &mut self.wiretap)?
             }
         };
@@ -232,7 +303,7 @@ impl Fleet {
                             self.targets.entry(takeover.volume).or_default().push(from);
                         }
                     }
-                    _ => {}
+                    (_, message) => self.calls.hear(from, &message)?,
                 }
             }
         }
@@ -246,4 +317,8 @@ impl Fleet {
             Party::Host(HostId(pid as u64))
         }
     }
+}
+
+fn is_busy(host: usize) -> bool {
+    host.is_multiple_of(BUSY_HOSTS)
 }
