@@ -101,4 +101,4 @@ The faults were kills of one node or all, pauses, reboots, emptied and old disks
 | On full nodes, a burst of thirteenth blocks | The nodes reached 92.1%, and a neighbour's overwrites went on |
 
 A deleted volume that still has a snapshot frees nothing, though nothing can read its top layer. A rewind before the deletion would free that.
-Not tried: failed writes to a cell, the loss of unflushed data, and several shards on a node.
+A second tester added [power cuts, failing writes and two shards](sector-masks.md#what-a-tester-found).

@@ -45,3 +45,19 @@ Version 20 has no such record, so the old rules for edges stay until a cluster i
 ## What went wrong
 
 Six scenarios used edges to take a follower's last room, which edges no longer do. They now do that at version 20, and finalise before their story goes on.
+
+## What a tester found
+
+No wrong sector, and no refused trim, on real processes at 2d836a9a. Four tenants each kept an exact model of their volumes and snapshots, by sector. They had up to 24 writes, trims and zeroings in flight, often within one block, between snapshots, clones, reverts and deletions.
+After a write that failed, each sector had to be old or new, and then stay so.
+
+| Runs | Nodes | Faults, besides kills and pauses |
+| --- | --- | --- |
+| 3 | All kept full by another volume | Power cuts of one, two or all nodes, which dropped unflushed blocks at random |
+| 5 | Of different sizes, so that one or two were full | The same |
+| 3 | All full | The same, and a drive that failed up to a fifth of its writes, reads or flushes |
+| 2 | With room, so that masks came from absences | The power cuts |
+| 2 | With room | Reboots and emptied disks |
+
+Those 15 runs of 50 to 100 s had one or two shards on a node, and 1,600 to 5,200 [loose blocks](loose-blocks.md) on the node that was looked at.
+They made 1.4 million requests, of which 500,000 were trims and 37,000 got ENOSPC, and compared 4,860 whole disks. The longest wait was under 7 s.

@@ -50,4 +50,7 @@ Five of 2,000 seeds, which demote with no delay, then demoted a voter that had n
 
 ## What a tester found
 
-It was only read, since a busy machine turns it off. A target that has no room for requests drops a relayed one unanswered, but the redial then brings its word.
+Four real nodes ran at a raised priority under four migrating VMs, and had ten faults, each after 11 s of calm. Followers lost a peer five times after 54 to 63 ms, so the short wait was on. No answer was wrong, and no volume changed its target twice.
+Nothing moved when the hosts were cut off from a target for 6 s, even with drives of 60 ms, or with one follower cut off too. Nor did a pause of 40 ms move anything.
+
+A target that has no room for requests drops a relayed one unanswered, but the redial then brings its word. That was only read.
