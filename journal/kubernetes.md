@@ -68,3 +68,10 @@ A late call can still cost a VM its disks, and so a restart: a dead launcher's c
 - **A watch's events were parsed whole,** so a tenant's deeply nested pod could have made the attacher list every pod, again and again.
 
 Not built: group snapshots, health on claims, and a disk that joins at a destination.
+
+## What a tester found
+
+All of `make test-kubernetes` first ran at 2d836a9a, in 19 minutes on a very busy machine. Its 21 tests passed, and the four that need the sidecars were skipped.
+
+Four claims then each passed through a dozen pods on two nodes, while a plug-in or a controller was killed every 8 s. They were ext4, xfs and both kinds of block device. No pod synced its write, and two in five were deleted by force. Each found its predecessor's.
+One pod that returned to a fenced node never started, which was [H770](bugs/H770-a-pod-returns-to-a-fenced-node.md).

@@ -56,20 +56,28 @@ class Pods(Scene):
         pod = Pod(self, "pod", "h1", [self.claim("a", "ReadWriteOnce")]).running()
         launcher = Vm(self, "vm", "h1", [self.claim("b")]).source.running()
         self.assertTrue(pod.put("a", "before") and launcher.put("b", "before"))
-        kubelet = self.kubernetes.kubelets["h1"]
-        self.addCleanup(wait_until, "the node was back", lambda: self.kubernetes.is_ready("h1"))
-        self.addCleanup(kubelet.signal, signal.SIGCONT)
-        self.addCleanup(self.kubernetes.patch, "nodes", "h1", {"spec": {"taints": None}})
-        kubelet.signal(signal.SIGSTOP)
-        wait_until("the node was missed", lambda: not self.kubernetes.is_ready("h1"))
+        self._freeze_h1()
         self.assertTrue(can_put(pod.device("a"), "still") and can_put(launcher.device("b"), "still"))
-        taints = self.kubernetes.get("nodes", "h1")["spec"].get("taints", [])
-        self.kubernetes.patch("nodes", "h1", {"spec": {"taints": [*taints, OUT_OF_SERVICE]}})
+        self._put_h1_out_of_service()
         heirs = Pod(self, "heir", "h2", ["a"]), Vm(self, "again", "h2", ["b"]).source
         for zombie, heir, claim in zip([pod, launcher], heirs, "ab", strict=True):
             heir.running()
             self.assertFalse(can_put(zombie.device(claim), "zombie"))
             self.assertTrue(heir.has(claim, "still") and heir.put(claim, "after"))
+
+    def test_a_file_system_returns_to_a_fenced_node_that_has_yet_to_unstage_it(self) -> None:
+        claims = [self.claim("ext4", "ReadWriteOnce", "ext4"), self.claim("xfs", "ReadWriteOnce", "xfs", mib=320)]
+        self.assertTrue(Pod(self, "first", "h1", claims).running().can("echo first | tee /ext4/it /xfs/it"))
+        self._freeze_h1()
+        self._put_h1_out_of_service()
+        heir = Pod(self, "heir", "h2", claims).running()
+        self.assertTrue(heir.can("echo heir | tee -a /ext4/it /xfs/it"))
+        heir.delete()
+        self.kubernetes.patch("nodes", "h1", {"spec": {"taints": None}})
+        third = Pod(self, "third", "h1", claims)
+        self.kubernetes.kubelets["h1"].signal(signal.SIGCONT)
+        self.assertTrue(third.running().can("grep -q heir /ext4/it && grep -q heir /xfs/it"))
+        self.assertTrue(third.can("echo third | tee /ext4/it /xfs/it && sync /ext4/it /xfs/it"))
 
     def test_io_goes_on_while_the_plug_ins_are_dead_and_their_successors_catch_up(self) -> None:
         claims = [self.claim("a"), self.claim("files", "ReadWriteOnce", "ext4")]
@@ -91,3 +99,15 @@ class Pods(Scene):
         wait_until("the other disk was detached", lambda: not self.owner("b"))
         self.assertNotEqual(self.driver.leader(), leader)
         self.assertIn(before, self.attachments())
+
+    def _freeze_h1(self) -> None:
+        kubelet = self.kubernetes.kubelets["h1"]
+        self.addCleanup(wait_until, "the node was back", lambda: self.kubernetes.is_ready("h1"))
+        self.addCleanup(kubelet.signal, signal.SIGCONT)
+        self.addCleanup(self.kubernetes.patch, "nodes", "h1", {"spec": {"taints": None}})
+        kubelet.signal(signal.SIGSTOP)
+        wait_until("the node was missed", lambda: not self.kubernetes.is_ready("h1"))
+
+    def _put_h1_out_of_service(self) -> None:
+        taints = self.kubernetes.get("nodes", "h1")["spec"].get("taints", [])
+        self.kubernetes.patch("nodes", "h1", {"spec": {"taints": [*taints, OUT_OF_SERVICE]}})

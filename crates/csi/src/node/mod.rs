@@ -123,15 +123,10 @@ impl Node {
         let grant = pod.and_then(|it| grants.get(it)).or(grants.get(ANY_POD));
         let Grant { device, launcher, .. } = grant.ok_or_else(not_granted)?;
         let device = Device::open(device, volume)?;
+        let staging = self.staged(request, access, &device)?;
         let is_sole = is_for_one_pod(request.volume_capability.as_ref());
         let _alone = is_sole.then(|| self.become_sole_target(volume, target)).transpose()?;
-        if matches!(access, Access::Mount { .. }) {
-            let staging = path("the staging path", &request.staging_target_path)?;
-            if mounts::device_at(staging)? != Some(device.number()) {
-                return Err(Status::failed_precondition(format!(
-                    "{volume} is not staged at {staging:?}"
-                )));
-            }
+        if let Some(staging) = staging {
             return mounts::bind(staging, target, request.readonly).map(|()| Empty {});
         }
         if let Some(launcher) = launcher {
@@ -147,6 +142,30 @@ impl Node {
             }
         };
         mounts::bind(source, target, false).map(|()| Empty {})
+    }
+
+    /// Where the device's file system is mounted, or `None` for a block device.
+    ///
+    /// Kubelet does not stage a volume again if its node was fenced, and has got it back for another pod.
+    /// So the dead mount is replaced here.
+    fn staged<'a>(
+        &self,
+        request: &'a NodePublish,
+        access: Access,
+        device: &Device,
+    ) -> Result<Option<&'a Path>, Status> {
+        let Access::Mount { file_system, flags } = access else { return Ok(None) };
+        let (volume, staging) =
+            (&request.volume_id, path("the staging path", &request.staging_target_path)?);
+        if mounts::device_at(staging).ok().flatten() != Some(device.number()) {
+            if staging.try_exists().is_ok_and(|it| !it) {
+                let why = format!("{volume} is not staged at {staging:?}");
+                return Err(Status::failed_precondition(why));
+            }
+            let _busy = self.busy.take(volume)?;
+            file_system::stage(device, file_system, flags, staging, &self.config.state)?;
+        }
+        Ok(Some(staging))
     }
 
     /// Another call can't until the result is dropped, by when the target must be mounted.

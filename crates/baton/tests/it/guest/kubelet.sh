@@ -102,6 +102,13 @@ ok NodeStageVolume "$(stage d "$(attach d h1)")"
 echo more >/kubelet/staged-d/more
 sync /kubelet/staged-d/more
 
+echo "So does the next publishing, since kubelet may take the volume for staged (H770)"
+detach d
+ok NodePublishVolume "$(publish d "$(attach d h1)" one "$files" 0)"
+echo again >>/kubelet/one-d/more
+sync /kubelet/one-d/more
+grep -q more /kubelet/one-d/more
+
 echo "A volume that is not blank is never formatted, and nor is one that can't be read"
 grant=$(attach b h1)
 put "$(link_in "$grant")" 7
