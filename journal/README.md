@@ -27,6 +27,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Silence](silence.md): a calm cluster gives up on a mute peer sooner.
 - [Unanswered relays](unanswered-relays.md): it gives up sooner still if a request is waiting.
 - [Failure domains](failure-domains.md): joint consensus keeps every quorum on two nodes and in two racks.
+- [Zones](zones.md): the widest kind of failure domain that a cluster has three of.
 - [Catch-up by version](catch-up-by-version.md): one mechanism for catch-up, rebuild and damage.
 - [Forgotten epochs](bugs/L62-too-many-elections.md): a replica that can no longer be checked is set aside.
 - [Zeros that keep their space](bugs/W86-zeros-without-holes.md): the agent writes them, and no format changes.

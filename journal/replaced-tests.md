@@ -1539,3 +1539,9 @@ Trims of whole blocks are again held to 10 s, as the first reviewer asked. These
 | `World::relay_questions` | A node that waits for a write-off answers the doubts in another's report. | Model-reviewed: no judge has changed. The world is **kinder** here too: the question arrives even if the report is lost, or that node is cut off. Only the answer takes the network. |
 | `World::finish` | It also recounts each node's space. | Model-reviewed: stricter. |
 | `hand_over`, `finalise`, `distrust_flushes`, `rewind`; boxed heartbeats | New ways to act, and the same matches on a new type. | Model-reviewed: as strict. |
+
+## The simulator's judge of failure domains, and the benchmark's lasting outages
+
+`sim/check/copies.rs` knew whether a volume was spread over racks. It now knows the widest kind of domain that the volume is spread over: node, rack or zone. Where there are no zones, each rack counts as one, so every earlier seed is judged as before. The acts that took a rack now take a zone, if there are any.
+The benchmark leaves one zone of three down for its read-back, as it does one rack.
+Model-reviewed: as strict with no zones, where each old rule reduces to what it was, and stricter with them. In a zoned run a volume that is in three racks but two zones is tried with the loss of one node only.

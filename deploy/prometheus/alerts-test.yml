@@ -336,7 +336,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
-              summary: "If a rack were lost, its rebuild would lack 2GiB of room."
+              summary: "If a rack or zone were lost, its rebuild would lack 2GiB of room."
               advice: "`baton capacity` says which. Free that much on the others, or add drives or nodes."
 
   - name: backups that are overdue

@@ -126,7 +126,7 @@ groups:
         for: 30m
         labels: { severity: warning }
         annotations:
-          summary: "If a rack were lost, its rebuild would lack {{ $value | humanize1024 }}B of room."
+          summary: "If a rack or zone were lost, its rebuild would lack {{ $value | humanize1024 }}B of room."
           advice: "`baton capacity` says which. Free that much on the others, or add drives or nodes."
 
       - alert: BatonNodeSick

@@ -9,13 +9,25 @@ use crate::words;
 pub struct Capacity {
     pub total: SpaceUse,
     pub racks: Vec<RackCapacity>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub zones: Vec<ZoneCapacity>,
     /// Volumes that have no target to tell their sizes. They count as empty in the losses.
     pub unmeasured_volumes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ZoneCapacity {
+    pub name: String,
+    #[serde(flatten)]
+    pub space: SpaceUse,
+    pub if_lost: Repairability,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RackCapacity {
     pub name: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     #[serde(flatten)]
     pub space: SpaceUse,
     pub if_lost: Repairability,
@@ -68,13 +80,16 @@ pub struct Repairability {
     pub room_needed_bytes: u64,
     /// The volumes that would not get three replicas again.
     pub unrepaired_volumes: u64,
+    /// Those of them that would lose their majority, and stop.
+    #[serde(default)]
+    pub stopped_volumes: u64,
 }
 
 words! {
     Outlook {
         Repairable = "repairable",
         NoRoom = "no_room",
-        /// Room would not help: some volume has no other node in a rack that it may use, or no majority.
+        /// Room would not help: some volume has no other node in a rack or zone that it may use, or no majority.
         NoNode = "no_node",
     }
 }

@@ -420,16 +420,27 @@ impl Client {
         self.call(Method::POST, &path!("nodes/{}/drain", name)).await
     }
 
-    pub async fn drain_rack(
+    /// The same, and none of its replicas is rebuilt for so long.
+    pub async fn drain_node_for(&self, name: &str, window_s: u64) -> Result<Node, Error> {
+        let options = crate::DrainOptions { window_s: Some(window_s), if_draining: false };
+        self.post(&path!("nodes/{}/drain", name), &options).await
+    }
+
+    pub async fn drain_domain(
         &self,
+        domain: crate::Domain,
         name: &str,
         drain: crate::RackDrain,
     ) -> Result<crate::Rack, Error> {
-        self.post(&path!("racks/{}/drain", name), &drain).await
+        self.post(&path!("{}s/{}/drain", domain.noun(), name), &drain).await
     }
 
-    pub async fn undrain_rack(&self, name: &str) -> Result<crate::Rack, Error> {
-        self.call(Method::POST, &path!("racks/{}/undrain", name)).await
+    pub async fn undrain_domain(
+        &self,
+        domain: crate::Domain,
+        name: &str,
+    ) -> Result<crate::Rack, Error> {
+        self.call(Method::POST, &path!("{}s/{}/undrain", domain.noun(), name)).await
     }
 
     pub async fn can_stop(&self, node: &str, with: &[String]) -> Result<crate::CanStop, Error> {
@@ -439,7 +450,11 @@ impl Client {
 
     /// Fails unless the node is still draining, and may be.
     pub async fn check_drain(&self, name: &str) -> Result<Node, Error> {
-        self.post(&path!("nodes/{}/drain", name), &crate::DrainOptions { if_draining: true }).await
+        self.post(
+            &path!("nodes/{}/drain", name),
+            &crate::DrainOptions { if_draining: true, window_s: None },
+        )
+        .await
     }
 
     /// Ends a drain or a removal.

@@ -10,6 +10,8 @@ use crate::{Migration, Versions, words};
 pub struct DrainOptions {
     /// Only check again a drain that is under way. If that has been ended, the answer is 409 `changed`.
     pub if_draining: bool,
+    /// For so long from now, up to a day, the node may be away and no rebuild begins. An undrain ends that.
+    pub window_s: Option<u64>,
 }
 
 /// A storage node. The figures come from its shards' latest reports.
@@ -17,6 +19,8 @@ pub struct DrainOptions {
 pub struct Node {
     pub name: String,
     pub rack: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     pub address: String,
     pub shards: u16,
     /// Those of them that are being emptied, since the node's `cores` was lowered.
@@ -279,6 +283,9 @@ pub struct Status {
     #[serde(default)]
     pub catalog: crate::CatalogState,
     pub nodes: Vec<Node>,
+    /// Absent if no node names a zone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zones: Option<Zones>,
     /// The controller has just started, so members that are running may still show as down.
     #[serde(default)]
     pub waiting_for_reports: bool,
@@ -368,4 +375,14 @@ words! {
         /// I/O is held or refused.
         Critical = "critical",
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Zones {
+    /// Those of the nodes that are to stay.
+    pub names: Vec<String>,
+    /// Each volume is placed in three. That starts once every node has a zone, and there are three.
+    pub in_force: bool,
+    /// The volumes that are not yet in three. Null while they are being counted, or the rule is not in force.
+    pub unspread: Option<Sample>,
 }

@@ -116,6 +116,8 @@ pub struct Joined {
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct FormerNode {
     pub rack: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     pub cores: u16,
     pub port: u16,
     /// Empty if this controller has not heard from that node since it started.

@@ -5,6 +5,31 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::Node;
 
+/// What kind of place a group of nodes shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Domain {
+    Rack,
+    Zone,
+}
+
+impl Domain {
+    pub fn noun(self) -> &'static str {
+        match self {
+            Self::Rack => "rack",
+            Self::Zone => "zone",
+        }
+    }
+
+    /// The name of the one that a node is in.
+    pub fn of<'a>(self, zone: Option<&'a str>, rack: &'a str) -> Option<&'a str> {
+        match self {
+            Self::Rack => Some(rack),
+            Self::Zone => zone,
+        }
+    }
+}
+
+/// A rack, or a zone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Rack {
     pub name: String,

@@ -4,7 +4,7 @@ use baton_api::{Capacity, Client, Outlook, Repairability, SpaceUse};
 
 use crate::error::Error;
 use crate::output::{Output, columns};
-use crate::size;
+use crate::{domain, size};
 
 pub const EXAMPLES: &str = "\
 Examples:
@@ -21,10 +21,15 @@ pub async fn show(api: &Client, out: Output) -> Result<(), Error> {
 fn describe(capacity: &Capacity) -> String {
     let mut rows = vec![HEADER.map(String::from).into()];
     for rack in &capacity.racks {
+        let name = domain::path(rack.zone.as_deref(), &rack.name);
         let nodes =
-            rack.nodes.iter().map(|it| row([&rack.name, &it.name], it.space, outlook(it.if_lost)));
+            rack.nodes.iter().map(|it| row([&name, &it.name], it.space, outlook(it.if_lost)));
         rows.extend(nodes);
-        rows.push(row([&rack.name, "(all)"], rack.space, outlook(rack.if_lost)));
+        rows.push(row([&name, "(all)"], rack.space, outlook(rack.if_lost)));
+    }
+    for zone in &capacity.zones {
+        let name = domain::path(Some(&zone.name), "(all)");
+        rows.push(row([&name, "(all)"], zone.space, outlook(zone.if_lost)));
     }
     rows.push(row(["(all)", "(all)"], capacity.total, String::new()));
     let table = columns(rows.into_iter());
@@ -49,9 +54,13 @@ fn row(names: [&str; 2], space: SpaceUse, outlook: String) -> Vec<String> {
 }
 
 fn outlook(it: Repairability) -> String {
-    match it.outlook {
+    let outlook = match it.outlook {
         Outlook::Repairable => "repairable".into(),
         Outlook::NoRoom => format!("{} short", size::show(it.room_needed_bytes)),
         Outlook::NoNode => format!("no other node for {} volumes", it.unrepaired_volumes),
+    };
+    match it.stopped_volumes {
+        0 => outlook,
+        count => format!("{outlook}; {count} would stop"),
     }
 }

@@ -17,6 +17,8 @@ pub enum Error {
     )]
     Unreachable { api: String, cause: String },
     #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
     Conflict(String),
     /// What was asked for goes on, but we have stopped waiting.
     #[error("{0}")]
@@ -88,6 +90,7 @@ impl Error {
             Self::Usage(_) | Self::Bench(baton_bench::Error::Workload { .. }) => USAGE,
             Self::Incomplete | Self::Bench(_) => INCOMPLETE,
             Self::OutOfReach { .. } => USAGE,
+            Self::NotFound(_) => NOT_FOUND,
             Self::Conflict(_) => CONFLICT,
             Self::Unreachable { .. } | Self::Unfinished(_) => TRY_AGAIN,
             Self::Api(error) => match error.code().map(baton_api::Code::status) {

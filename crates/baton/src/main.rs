@@ -10,6 +10,7 @@ mod catalog;
 mod cert;
 mod chain;
 mod csi;
+mod domain;
 mod draft;
 mod drive;
 mod error;
@@ -31,7 +32,6 @@ mod ova;
 mod pasted;
 mod qcow2;
 mod qemu;
-mod rack;
 mod remote;
 mod resumption;
 mod role;
@@ -94,7 +94,7 @@ enum Command {
     Top(top::Top),
     /// Say where a VM's requests wait
     Why(top::Why),
-    /// Show how full each node and rack is, and whether its loss could be repaired
+    /// Show how full each node, rack and zone is, and whether its loss could be repaired
     #[command(after_help = capacity::EXAMPLES)]
     Capacity(Remote),
     /// Create, inspect and change volumes
@@ -112,7 +112,9 @@ enum Command {
     /// Run, inspect, drain and remove storage nodes
     Node(node::Nodes),
     /// Drain and undrain all the nodes of a rack
-    Rack(rack::Racks),
+    Rack(domain::Domains),
+    /// Drain and undrain all the nodes of a zone
+    Zone(domain::Domains),
     /// Run and inspect host agents
     Host(host::Hosts),
     /// Run the plug-ins of the driver for Kubernetes
@@ -183,7 +185,8 @@ fn run(command: Command) -> Result<(), Error> {
         Command::Attachment(attachments) => attachments.run(),
         Command::Migration(migrations) => migrations.run(),
         Command::Node(nodes) => nodes.run(),
-        Command::Rack(racks) => racks.run(),
+        Command::Rack(racks) => racks.run(baton_api::Domain::Rack),
+        Command::Zone(zones) => zones.run(baton_api::Domain::Zone),
         Command::Host(hosts) => hosts.run(),
         Command::Csi(csi) => csi.run(),
         Command::Bench(bench) => bench.run(),

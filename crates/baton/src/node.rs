@@ -11,7 +11,7 @@ use baton_proto::Role;
 use crate::error::Error;
 use crate::output::{Output, Row};
 use crate::remote::Remote;
-use crate::{drive, role, size};
+use crate::{domain, drive, role, size};
 
 const POLL: Duration = Duration::from_millis(200);
 /// How long an expulsion waits for a node to start, once its drive is written off.
@@ -65,6 +65,9 @@ enum ClusterVerb {
     /// restarts too, until `undrain`.
     Drain {
         name: String,
+        /// Rebuild none of its replicas for this long, such as 90m, though it is away [default: `grace_s`]
+        #[arg(long, value_name = "TIME", value_parser = domain::seconds)]
+        window: Option<u64>,
         /// Stop waiting after this long; the drain goes on
         #[arg(long, value_name = "SECONDS", default_value_t = 120)]
         timeout: u64,
@@ -134,8 +137,12 @@ impl ClusterVerb {
                 check_stop(api, &names).await?;
                 out.done(format!("{} can be stopped now", names.join(", ")))
             }
-            Self::Drain { name, timeout } => {
-                out.one(await_drain(api, out, api.drain_node(&name).await?, timeout).await?)
+            Self::Drain { name, window, timeout } => {
+                let node = match window {
+                    Some(window_s) => api.drain_node_for(&name, window_s).await?,
+                    None => api.drain_node(&name).await?,
+                };
+                out.one(await_drain(api, out, node, timeout).await?)
             }
             Self::Undrain { name, timeout } => {
                 out.one(await_catch_up(api, out, api.undrain_node(&name).await?, timeout).await?)
@@ -407,7 +414,7 @@ impl Row for Node {
     fn cells(&self) -> Vec<String> {
         vec![
             self.name.clone(),
-            self.rack.clone(),
+            domain::path(self.zone.as_deref(), &self.rack),
             match &self.sickness {
                 _ if !self.up => "down",
                 Some(sickness) if sickness.recovering => "recovering",

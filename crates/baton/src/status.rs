@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_api::{Client, NodeMode, Percentiles, Sample, Status};
+use baton_api::{Client, NodeMode, Percentiles, Sample, Status, Zones};
 
 use crate::error::Error;
 use crate::output::{Output, fields, table};
@@ -56,7 +56,9 @@ fn describe(status: &Status) -> String {
     let troubled = troubled.into_iter().filter(|(_, sample)| sample.count > 0);
     let troubled = troubled.map(|(kind, sample)| (kind, name_some(sample)));
     let left = status.rebuild_left_s.map(|seconds| ("time left", spell_time(seconds)));
-    let mut parts = vec![fields(summary.into_iter().chain(latency).chain(troubled).chain(left))];
+    let zones = status.zones.as_ref().map(|it| ("zones", spell_zones(it)));
+    let mut parts =
+        vec![fields(summary.into_iter().chain(zones).chain(latency).chain(troubled).chain(left))];
     for problem in &status.problems {
         parts.push(format!("{}: {}\n  {}", problem.severity, problem.message, problem.advice));
     }
@@ -68,6 +70,16 @@ fn describe(status: &Status) -> String {
         parts.push(format!("and {} more: see `baton migration list`", status.more_migrations));
     }
     parts.join("\n\n")
+}
+
+fn spell_zones(Zones { names, in_force, unspread }: &Zones) -> String {
+    let state = match unspread {
+        _ if !in_force => "not in force until there are three, and every node has one".into(),
+        None => "counting the volumes that are not in three".into(),
+        Some(Sample { count: 0, .. }) => "every volume is in three".into(),
+        Some(Sample { count, .. }) => format!("{count} volumes are not in three yet"),
+    };
+    format!("{}; {state}", names.join(", "))
 }
 
 fn spell_waits(Percentiles { p50_us, p99_us, max_us }: Percentiles) -> String {

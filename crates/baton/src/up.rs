@@ -34,6 +34,9 @@ pub struct Up {
     /// Racks to spread the nodes over [default: 3]
     #[arg(long, value_name = "N")]
     racks: Option<usize>,
+    /// Zones to spread the racks over, named z1, z2, … [default: none]
+    #[arg(long, value_name = "N")]
+    zones: Option<usize>,
     /// Host agents, named h1, h2, … [default: 2]
     #[arg(long, value_name = "N")]
     hosts: Option<usize>,
@@ -86,6 +89,7 @@ impl Up {
             cpus: or.cpus,
             nodes: self.nodes.unwrap_or(or.nodes),
             racks: self.racks.unwrap_or(or.racks),
+            zones: self.zones.or(or.zones),
             hosts: self.hosts.unwrap_or(or.hosts),
             cores_per_node: self.cores_per_node.unwrap_or(or.cores_per_node),
             drives_per_node: self.drives_per_node.unwrap_or(or.drives_per_node),

@@ -108,7 +108,8 @@ impl Certificates {
     fn former(&self, node: Node) -> api::FormerNode {
         let drives = self.drives.reported(&node).into_iter().map(|it| it.path).collect();
         let (cores, port) = (node.shard_count - node.retiring, node.address.port());
-        api::FormerNode { rack: node.rack, cores, port, drives }
+        let zone = node.zone().map(str::to_owned);
+        api::FormerNode { rack: node.rack, zone, cores, port, drives }
     }
 
     /// The first volumes that can't do without a node, unless the joining machine has its disks.

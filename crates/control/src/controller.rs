@@ -29,12 +29,12 @@ use crate::members::{
 use crate::metrics::Metrics;
 use crate::nodes::additions::DriveAdditions;
 use crate::nodes::catch_up::CatchUps;
+use crate::nodes::domains::DomainDrains;
 use crate::nodes::doubts::Doubts;
 use crate::nodes::drives::Drives;
 use crate::nodes::link_tests::LinkTests;
 use crate::nodes::losses::Losses;
 use crate::nodes::modes::NodeModes;
-use crate::nodes::racks::Racks;
 use crate::nodes::stakes::Stakes;
 use crate::nodes::views::NodeViews;
 use crate::numbers::Numbers;
@@ -63,6 +63,7 @@ use crate::status::gauges::Gauges;
 use crate::status::holdups::Holdups;
 use crate::status::nodes::NodeProblems;
 use crate::status::volumes::VolumeProblems;
+use crate::status::zones::ZoneReport;
 use crate::upkeep::audit::Auditor;
 use crate::upkeep::drain::Drains;
 use crate::upkeep::leader::Leadership;
@@ -167,7 +168,8 @@ impl Controller {
             &remnants,
             &LinkTests::new(&links),
         );
-        let racks = Racks::new(&catalog, &fleet, &registrar, &node_views, &node_modes);
+        let domain_drains =
+            DomainDrains::new(&catalog, &fleet, &registrar, &node_views, &node_modes);
         let catch_ups = CatchUps::new(&catalog, &targets, &fleet, &stakes);
         let keepers = Keepers::new(&catalog, &targets, &fleet, &remnants);
         let holds = Holds::new(&catalog, &deletions);
@@ -419,6 +421,7 @@ impl Controller {
             &doubts,
             &Holdups::new(&catalog, &links, &fleet, &write_offs, &approvals, &votes),
             &node_problems,
+            &ZoneReport::new(&catalog, &fleet),
             &schedules,
             &witnesses,
         );
@@ -463,7 +466,7 @@ impl Controller {
             migrations,
             node_modes,
             node_views,
-            racks,
+            domain_drains,
             rebuilder,
             registrar: registrar.clone(),
             remnant_exports,

@@ -55,8 +55,8 @@ pub enum Failure {
     RevokesStranger(Identity),
     #[error("no machine named {0} has been invited, so no token is withdrawn: check the name")]
     NeverInvited(String),
-    #[error("no node is in rack {0}: check the name against `baton node list`, or GET /v1/nodes")]
-    NoSuchRack(String),
+    #[error("no node is in {0} {1}: check the name against `baton node list`, or GET /v1/nodes")]
+    NoSuchDomain(&'static str, String),
     #[error("there is no authority {0}: GET /v1/authority gives the number")]
     NoSuchAuthority(u32),
     #[error("node {0} has no drive {1}: check the path against GET /v1/nodes/{0}/drives")]
@@ -171,7 +171,7 @@ pub enum Failure {
     HalfUpdated { volume: String, standby: String },
     #[error(
         "volume {0} has been salvaged, and needs a second node before it takes writes: start or add \
-         one that has room, in another rack. `baton volume export {0}` works meanwhile"
+         one that has room, in another rack or zone. `baton volume export {0}` works meanwhile"
     )]
     NoSecondNode(String),
     #[error(
@@ -234,7 +234,7 @@ pub enum Failure {
     )]
     RemnantIsRead { node: String, volume: String },
     #[error(
-        "no other node can take the replicas of {0}: add one first, in the same rack if there \
+        "no other node can take the replicas of {0}: add one first, in the same rack or zone if there \
          are only three"
     )]
     Irreplaceable(String),
@@ -407,7 +407,7 @@ pub enum Failure {
     )]
     Unconfirmed,
     #[error(
-        "the change is made, but nodes in two racks have not saved the catalog's mark, so a restored \
+        "the change is made, but nodes in two racks or zones have not saved the catalog's mark, so a restored \
          catalog could undo it. Mend the disks of these nodes' `data` folders, and try again: {0}"
     )]
     Unwitnessed(String),
@@ -461,7 +461,7 @@ pub enum CatalogError {
     Unavailable(String),
     #[error(
         "the controller waits for the nodes to confirm that its catalog is current; try again once \
-         any is running. After a reboot or an upgrade it needs all but one rack of them, or \
+         any is running. After a reboot or an upgrade it needs all but one rack or zone of them, or \
          `baton catalog trust`"
     )]
     Unconfirmed,
@@ -488,7 +488,7 @@ impl Failure {
             | LossNotAccepted(_) => Code::Malformed,
             Unauthorized | Uninvited(_) => Code::Unauthorized,
             ReadOnly => Code::Forbidden,
-            NoSuchCall | NoSuchRack(_) | NoSuchAuthority(_) | Unknown(..) | NoDrive(..)
+            NoSuchCall | NoSuchDomain(..) | NoSuchAuthority(_) | Unknown(..) | NoDrive(..)
             | NotIn(..) | RevokesStranger(_) | NeverInvited(_) => Code::NotFound,
             Exists(..) | HasJoined(_) => Code::Exists,
             LoneController | Uncertified(_) | OtherKey(_) | EarlierKey(_) | Replacing(_)

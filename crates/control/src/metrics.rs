@@ -92,7 +92,7 @@ impl Metrics {
             ),
             rack_loss_room_needed_bytes: gauge(
                 "rack_loss_room_needed_bytes",
-                "On the leader: the most room that the rebuild of any one rack would lack",
+                "On the leader: the most room that the rebuild of any one rack or zone would lack",
             ),
             machines: gauge("machines", "Nodes and hosts that are connected to this controller"),
             catalog_up: gauge("catalog_up", "1 if the catalog answers"),

@@ -122,6 +122,7 @@ impl Trio {
             version: 1,
             shards: order.map(shard_id),
             racks: order.map(rack_id),
+            zones: Default::default(),
         });
         for op in [Op::Commit(place), Op::Describe, Op::Transfer { to: None }] {
             trio.ask(CONTROL, VOLUME, op);

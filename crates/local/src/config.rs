@@ -67,6 +67,9 @@ fn text(layout: &Layout, member: &Member) -> String {
     }
     if member.role == Role::Node {
         config["rack"] = json!(member.rack);
+        if let Some(zone) = &member.zone {
+            config["zone"] = json!(zone);
+        }
         config["runtime"] = json!(layout.runtime(member));
         config["cores"] = json!(shape.cores_per_node);
         if let Some(cpus) = shape.cpus.chunks(shape.cores_per_node).nth(member.index) {

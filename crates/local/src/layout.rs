@@ -19,6 +19,9 @@ const DRIVES_MAX: usize = 32;
 pub struct Shape {
     pub nodes: usize,
     pub racks: usize,
+    /// Without it, no node names a zone.
+    #[serde(default)]
+    pub zones: Option<usize>,
     pub hosts: usize,
     pub cores_per_node: usize,
     pub drives_per_node: usize,
@@ -48,6 +51,7 @@ impl Default for Shape {
         Self {
             nodes: 3,
             racks: 3,
+            zones: None,
             hosts: 2,
             cores_per_node: 1,
             drives_per_node: 1,
@@ -73,6 +77,7 @@ impl Shape {
         let ranges = [
             ("nodes", self.nodes, 1..=subnet::NODES_MAX),
             ("racks", self.racks, 1..=self.nodes),
+            ("zones", self.zones.unwrap_or(1), 1..=self.racks),
             ("hosts", self.hosts, 0..=subnet::HOSTS_MAX),
             ("cores per node", self.cores_per_node, 1..=subnet::CORES_MAX),
             ("drives per node", self.drives_per_node, 1..=DRIVES_MAX),
@@ -113,6 +118,7 @@ pub struct Member {
     pub index: usize,
     pub name: String,
     pub rack: Option<String>,
+    pub zone: Option<String>,
     pub address: Ipv4Addr,
 }
 
@@ -146,7 +152,7 @@ impl Layout {
 
     /// Controllers first, then nodes, then hosts.
     pub fn members(&self) -> impl Iterator<Item = Member> {
-        let Shape { controllers, nodes, racks, hosts, .. } = self.shape;
+        let Shape { controllers, nodes, racks, zones, hosts, .. } = self.shape;
         let roles =
             [(Role::Control, 'c', controllers), (Role::Node, 'n', nodes), (Role::Host, 'h', hosts)];
         roles.into_iter().flat_map(move |(role, letter, count)| {
@@ -155,6 +161,9 @@ impl Layout {
                 index,
                 name: format!("{letter}{}", index + 1),
                 rack: (role == Role::Node).then(|| format!("r{}", index % racks + 1)),
+                zone: zones
+                    .filter(|_| role == Role::Node)
+                    .map(|it| format!("z{}", index % racks % it + 1)),
                 address: self.subnet.address(role, index),
             })
         })
@@ -167,6 +176,7 @@ impl Layout {
             role: member.role,
             name: member.name.clone(),
             rack: member.rack.clone(),
+            zone: member.zone.clone(),
             pid: 0,
             address: member.address,
             data: self.data(member),

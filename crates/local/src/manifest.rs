@@ -28,6 +28,8 @@ pub struct Entry {
     pub name: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rack: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     pub pid: u32,
     pub address: Ipv4Addr,
     pub data: PathBuf,

@@ -20,6 +20,10 @@ pub struct Config {
     pub name: String,
     /// A volume's replicas are placed in different racks.
     pub rack: String,
+    /// What its rack is in, such as a hall. Once every node has one, and there are three, a volume's
+    /// replicas are placed in different zones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// Where it listens, and what it connects from.
     pub address: IpAddr,
     /// The first shard's port. Each further shard takes the next.
@@ -128,6 +132,7 @@ impl Config {
         let require = |holds: bool, error| if holds { Ok(()) } else { Err(error) };
         require(is_valid_name(&self.name), ConfigError::Name("name"))?;
         require(is_valid_name(&self.rack), ConfigError::Name("rack"))?;
+        require(self.zone.as_deref().is_none_or(is_valid_name), ConfigError::Name("zone"))?;
         require(!self.address.is_unspecified(), ConfigError::Address(self.address))?;
         require((1..=CORES_MAX).contains(&self.cores), ConfigError::Cores)?;
         let cpus: BTreeSet<_> = self.cpus.iter().filter(|cpu| **cpu < CpuSet::MAX_CPU).collect();

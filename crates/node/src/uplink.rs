@@ -3,6 +3,7 @@
 //! It has a thread of its own, so that a shard that is stuck or busy can't make the others look
 //! lost. A shard sees a controller come, speak and go as if it had a connection of its own.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -12,11 +13,12 @@ use std::time::Duration;
 
 use baton_daemon::ClusterVersion;
 use baton_net::{Credentials, Directory, Endpoint, Event, NEVER, Place, now, until};
-use baton_proto::admin::{AdminMessage, CatalogMark, Command, CommandError, Done, Listing, Site};
+use baton_proto::admin::{AdminMessage, CatalogMark, Command, CommandError, Done, Listing};
+use baton_proto::admin::{NodeMode, Site, Zone};
 use baton_proto::deposit::{Deposit, DepositCommand};
 use baton_proto::gateway::{ControlMessage, Forwarded};
 use baton_proto::roster::RosterCommand;
-use baton_proto::{Link, Message, NodeId, Party, ShardId, Time};
+use baton_proto::{Link, Message, NodeId, Party, ShardId, Since, Time, Version};
 use mio::{Events, Poll, Registry, Token, Waker};
 
 use crate::Config;
@@ -66,6 +68,10 @@ pub struct Uplink {
     /// By its own config, which says nothing of its mode.
     me: Listing,
     retiring: u16,
+    zone: Option<String>,
+    version: ClusterVersion,
+    /// The controllers that are connected, and the version in which it has joined each.
+    joined: BTreeMap<Party, Version>,
     poll: Poll,
     endpoint: Endpoint,
     directory: Directory,
@@ -105,9 +111,12 @@ impl Uplink {
                 node: NodeId::named(&config.name),
                 node_name: config.name.clone(),
                 address: SocketAddr::new(config.address, config.port),
-                site: Site { rack: config.rack.clone(), shards, ..Site::default() },
+                site: Site::new(&Zone::None, &config.rack, shards, NodeMode::default()),
             },
             retiring: shards.saturating_sub(config.cores),
+            zone: config.zone.clone(),
+            version: version.clone(),
+            joined: BTreeMap::new(),
             endpoint,
             directory: directory.clone(),
             revision: directory.revision(),
@@ -157,6 +166,7 @@ impl Uplink {
             while let Some(event) = self.endpoint.poll_event() {
                 self.handle(event);
             }
+            self.tell_zone();
             self.send(now());
         }
     }
@@ -181,7 +191,9 @@ impl Uplink {
         match event {
             Event::Link(controller, link) => {
                 if link == Link::Up {
-                    self.endpoint.send(controller, Message::Admin(self.joins()));
+                    self.join(controller);
+                } else {
+                    self.joined.remove(&controller);
                 }
                 self.tell_all(|| News::Event(Event::Link(controller, link)));
             }
@@ -231,11 +243,29 @@ impl Uplink {
         }
     }
 
-    /// The first message to each controller.
-    fn joins(&self) -> AdminMessage {
-        let Listing { address, site: Site { rack, shards, .. }, .. } = self.me.clone();
-        let catalog = self.directory.catalog_mark();
-        AdminMessage::NodeJoins { rack, shards, retiring: self.retiring, address, catalog }
+    /// Sends the first message to a controller.
+    fn join(&mut self, controller: Party) {
+        self.joined.insert(controller, self.version.spoken());
+        let Listing { address, site, .. } = &self.me;
+        let joins = AdminMessage::NodeJoins {
+            rack: site.rack().into(),
+            shards: site.shards,
+            retiring: self.retiring,
+            address: *address,
+            catalog: self.directory.catalog_mark(),
+            zone: Since(self.zone.clone()),
+        };
+        self.endpoint.send(controller, Message::Admin(joins));
+    }
+
+    /// A join from before the cluster was finalised could not name the zone.
+    fn tell_zone(&mut self) {
+        while self.zone.is_some()
+            && self.version.spoken() >= Version::ZONES
+            && let Some((&controller, _)) = self.joined.iter().find(|it| *it.1 < Version::ZONES)
+        {
+            self.join(controller);
+        }
     }
 
     /// `None` unless it is a command that concerns the node as a whole.

@@ -114,6 +114,7 @@ fn a_node_joins_before_its_shards_report_over_its_one_connection_and_is_then_rea
     let address = SocketAddr::new(fixture.config.address, 7410);
     let joins = AdminMessage::NodeJoins {
         rack: "r1".into(),
+        zone: Default::default(),
         shards: 2,
         retiring: 0,
         address,
@@ -263,6 +264,7 @@ fn a_bad_setting_is_named() {
     let anywhere = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
     for (config, error) in [
         (Config { rack: "row 1".into(), ..config() }, ConfigError::Name("rack")),
+        (Config { zone: Some("a/b".into()), ..config() }, ConfigError::Name("zone")),
         (Config { address: anywhere, ..config() }, ConfigError::Address(anywhere)),
         (Config { cores: 0, ..config() }, ConfigError::Cores),
         (Config { port: u16::MAX, ..config() }, ConfigError::Ports),

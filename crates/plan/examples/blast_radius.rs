@@ -61,7 +61,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
 fn lay_out(shape: Shape, is_together: bool) -> (Placer, Vec<Vec<Disk>>) {
     let Shape { nodes, racks, shards } = shape;
-    let site = |node| Site { node: NodeId(node), rack: format!("r{}", node % racks), shards };
+    let site = |node| Site { node: NodeId(node), domain: format!("r{}", node % racks), shards };
     let mut placer = Placer::new(&Vec::from_iter((0..nodes).map(site)), 1);
     let idle = Load { up: true, room: Account::new(1 << 40, 0), ..Load::default() };
     for node in (0..nodes).map(NodeId) {

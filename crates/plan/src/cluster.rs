@@ -4,11 +4,12 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_proto::admin::Activity;
+use baton_proto::admin::{Activity, Zone};
 use baton_proto::limits::REPLICAS;
-use baton_proto::{BaseId, Condition, Description, NodeId, RackId, ShardId};
+use baton_proto::{BaseId, Condition, Description, NodeId, ShardId};
 
 use crate::balance::is_worth_moving;
+use crate::domains::{Domains, Level};
 use crate::placement::{FULL, Load, Placer, Site};
 use crate::room::{Account, Forecast, Size};
 
@@ -40,6 +41,7 @@ pub const SLOT_BYTES: u64 = 64 << 20;
 #[derive(Clone, Debug)]
 pub struct NodeState {
     pub id: NodeId,
+    pub zone: Zone,
     pub rack: String,
     pub mode: Mode,
     /// By their index.
@@ -84,7 +86,7 @@ pub enum Cause {
     Removed,
     /// Its node is filling, and has less than half the share free that some other has.
     Filling,
-    /// It shares a rack with another, having been placed when there were too few.
+    /// It shares a rack or a zone with another, having been placed when there were too few.
     Crowded,
     /// The volume is busy, and so is its shard or its target's.
     Hot,
@@ -98,8 +100,9 @@ pub struct Stranded {
     pub shard: ShardId,
     /// Its shard is up, but has no room. Otherwise it is away.
     pub is_full: bool,
-    /// The racks in which a new node would be of no use.
-    pub taken_racks: Vec<String>,
+    /// The racks or zones in which a new node would be of no use.
+    pub taken_domains: Vec<String>,
+    pub level: Level,
 }
 
 /// A node's space, and what the moves under way will add to it and take from it.
@@ -116,9 +119,10 @@ pub struct Cluster {
     policy: Policy,
     settled_for: Duration,
     nodes: BTreeMap<NodeId, (NodeState, Space)>,
-    /// In a cell, since choosing a place draws numbers while it consults the rest.
-    placer: RefCell<Placer>,
-    racks: usize,
+    domains: Domains,
+    /// One for the cluster's level, and then one for racks if that is zones. Each is in a cell, since
+    /// choosing a place draws numbers while it consults the rest.
+    placers: Vec<(Level, RefCell<Placer>)>,
     /// The fullness of the emptiest shard that takes replicas.
     emptiest: f64,
 }
@@ -127,19 +131,30 @@ impl Cluster {
     /// Give the nodes in the order in which they joined. `settled_for` is the time since the last
     /// sign of a fault, or since the controller started.
     pub fn new(policy: Policy, nodes: Vec<NodeState>, settled_for: Duration, seed: u64) -> Self {
-        let staying = nodes.iter().filter(|it| matches!(it.mode, Mode::Active | Mode::Draining));
-        let site = |node: &NodeState| Site {
-            node: node.id,
-            rack: node.rack.clone(),
-            shards: node.shards.len() as u16,
+        let is_staying = |node: &NodeState| matches!(node.mode, Mode::Active | Mode::Draining);
+        let domains =
+            Domains::new(nodes.iter().map(|it| (it.id, &it.zone, &*it.rack, is_staying(it))));
+        let may_take = |node: &NodeState| domains.level().domain(&node.zone, &node.rack).is_some();
+        let placer = |level: Level| {
+            let site = |node: &NodeState| {
+                let domain = level.domain(&node.zone, &node.rack)?.to_owned();
+                Some(Site { node: node.id, domain, shards: node.shards.len() as u16 })
+            };
+            let sites = nodes.iter().filter(|it| is_staying(it) && may_take(it)).filter_map(site);
+            (level, RefCell::new(Placer::new(&Vec::from_iter(sites), seed)))
         };
-        let mut placer = Placer::new(&staying.map(site).collect::<Vec<_>>(), seed);
+        let mut levels = vec![domains.level(), domains.level_of_racks()];
+        levels.dedup();
+        let mut placers = Vec::from_iter(levels.into_iter().map(placer));
         let mut by_id = BTreeMap::new();
         for mut node in nodes {
             let reported = node.shards.iter().map(|it| it.load.room).sum();
+            let is_open = node.mode == Mode::Active && may_take(&node);
             for (index, ShardState { load, away, .. }) in (0..).zip(&mut node.shards) {
-                load.up = away.is_none() && node.mode == Mode::Active;
-                placer.set_load(ShardId { node: node.id, index }, *load);
+                load.up = away.is_none() && is_open;
+                for (_, placer) in &mut placers {
+                    placer.get_mut().set_load(ShardId { node: node.id, index }, *load);
+                }
                 if load.cramped {
                     load.room.used_bytes = load.room.used_bytes.max(load.room.capacity_bytes);
                 }
@@ -147,8 +162,7 @@ impl Cluster {
             let total = node.shards.iter().map(|it| it.load.room).sum();
             by_id.insert(node.id, (node, Space { reported, total, ..Space::default() }));
         }
-        let (racks, placer) = (placer.racks(), placer.into());
-        let cluster = Self { policy, settled_for, nodes: by_id, racks, placer, emptiest: 1.0 };
+        let cluster = Self { policy, settled_for, nodes: by_id, domains, placers, emptiest: 1.0 };
         let emptiest = cluster.loads().values().map(Load::fullness).fold(1.0, f64::min);
         Self { emptiest, ..cluster }
     }
@@ -159,19 +173,11 @@ impl Cluster {
     }
 
     pub fn forecast(&self) -> Forecast {
-        let nodes =
-            || self.nodes.values().map(|(node, space)| (node, RackId::named(&node.rack), space));
-        let takers = nodes().filter(|(node, ..)| node.shards.iter().any(|it| it.load.up));
-        let racks = nodes().filter(|_| self.racks >= REPLICAS);
+        let takers = self.nodes.values().filter(|(it, _)| it.shards.iter().any(|it| it.load.up));
+        let accounts = takers.map(|(it, space)| (it.id, space.reported.reserving(space.incoming)));
         let bases =
             self.shards().flat_map(|(on, it)| it.bases.iter().map(move |&it| (on.node, it)));
-        Forecast::new(
-            takers
-                .map(|(it, rack, space)| (it.id, rack, space.reported.reserving(space.incoming)))
-                .collect(),
-            racks.map(|(node, rack, _)| (node.id, rack)).collect(),
-            bases.collect(),
-        )
+        Forecast::new(accounts, self.domains.clone(), bases.collect())
     }
 
     /// Why a volume has fewer than three current copies and will get no more, if that is so.
@@ -189,12 +195,12 @@ impl Cluster {
             {
                 return None;
             }
-            let others = shards.iter().filter(|&&other| other != shard && self.racks >= REPLICAS);
-            let mut taken_racks: Vec<_> =
-                others.filter_map(|&other| self.rack(other)).map(str::to_owned).collect();
-            taken_racks.sort();
-            taken_racks.dedup();
-            Some(Stranded { shard, is_full: is_up, taken_racks })
+            let level = self.domains.least_level(&shards);
+            let others = shards.iter().filter(|&&other| other != shard && level > Level::Node);
+            let others = others.filter_map(|other| self.nodes.get(&other.node));
+            let taken = others.filter_map(|(it, _)| level.domain(&it.zone, &it.rack));
+            let taken_domains = BTreeSet::from_iter(taken).into_iter().map(str::to_owned).collect();
+            Some(Stranded { shard, is_full: is_up, taken_domains, level })
         })
     }
 
@@ -259,6 +265,22 @@ impl Cluster {
         size: Size,
         is_allowed: impl Fn(ShardId) -> bool,
     ) -> Option<ShardId> {
+        // A move that can wait has to bring the volume nearer to three zones.
+        let can_wait = cause > Cause::Removed;
+        let least = if can_wait { self.domains.level() } else { self.domains.least_level(shards) };
+        let mut placers = self.placers.iter().filter(|(level, _)| *level >= least);
+        placers.find_map(|it| self.place_by(it, cause, from, shards, size, &is_allowed))
+    }
+
+    fn place_by(
+        &self,
+        (level, placer): &(Level, RefCell<Placer>),
+        cause: Cause,
+        from: ShardId,
+        shards: &[ShardId; REPLICAS],
+        size: Size,
+        is_allowed: impl Fn(ShardId) -> bool,
+    ) -> Option<ShardId> {
         let kept: Vec<_> = shards.iter().copied().filter(|&shard| shard != from).collect();
         let suits = |to: ShardId| {
             let ((giver, taker), bytes) = (self.weigh(from, to), self.cost(to, size));
@@ -269,16 +291,16 @@ impl Cluster {
                 _ => true,
             };
             let fits = bytes <= taker.free_bytes() && helps;
-            to != from && fits && is_allowed(to) && self.is_apart(to, &kept)
+            to != from && fits && is_allowed(to) && self.is_apart(*level, to, &kept)
         };
-        let mut to = self.placer.borrow_mut().replacement(&kept, suits)?;
+        let mut to = placer.borrow_mut().replacement(&kept, suits)?;
         // Each shard of that node would keep a copy of the base for itself.
         let is_cheaper =
             |it: ShardId| it.node == to.node && self.cost(it, size) < self.cost(to, size);
         let indexes = 0..self.nodes[&to.node].0.shards.len() as u16;
         if indexes.map(|index| ShardId { index, ..to }).any(is_cheaper) {
             let suits = |it| is_cheaper(it) && suits(it);
-            to = self.placer.borrow_mut().replacement(&kept, suits).unwrap_or(to);
+            to = placer.borrow_mut().replacement(&kept, suits).unwrap_or(to);
         }
         let (giver, taker) = self.weigh(from, to);
         (cause != Cause::Uneven || is_worth_moving(size.bytes, giver, taker)).then_some(to)
@@ -320,17 +342,17 @@ impl Cluster {
     }
 
     pub(crate) fn count_replica(&mut self, shard: ShardId) {
-        self.placer.get_mut().count_replica(shard);
+        self.placers.iter_mut().for_each(|(_, it)| it.get_mut().count_replica(shard));
     }
 
-    /// Whether `shard` is on another node than the `others`, and in another rack if there are three.
-    pub(crate) fn is_apart(&self, shard: ShardId, others: &[ShardId]) -> bool {
-        let shares_rack = |other| self.racks >= REPLICAS && self.rack(other) == self.rack(shard);
-        others.iter().all(|&other| other.node != shard.node && !shares_rack(other))
+    /// Whether `shard` is in another domain than each of the `others`.
+    pub(crate) fn is_apart(&self, level: Level, shard: ShardId, others: &[ShardId]) -> bool {
+        others.iter().all(|other| self.domains.are_apart(level, shard.node, other.node))
     }
 
     pub(crate) fn is_crowded(&self, shard: ShardId, shards: &[ShardId]) -> bool {
-        shards.iter().any(|&other| other != shard && !self.is_apart(shard, &[other]))
+        let level = self.domains.level();
+        shards.iter().any(|&other| other != shard && !self.is_apart(level, shard, &[other]))
     }
 
     /// Whether the shard has no room, and will have none when the moves under way are over.
@@ -379,12 +401,8 @@ impl Cluster {
         self.policy
     }
 
-    /// Whether some volume may be crowded now that was not in the `earlier` cluster.
-    pub(crate) fn has_other_racks_than(&self, earlier: &Self) -> bool {
-        let has_moved = |(id, (node, _)): (&NodeId, &(NodeState, Space))| {
-            earlier.nodes.get(id).is_some_and(|(old, _)| old.rack != node.rack)
-        };
-        self.racks >= REPLICAS && (earlier.racks < REPLICAS || self.nodes.iter().any(has_moved))
+    pub fn domains(&self) -> &Domains {
+        &self.domains
     }
 
     pub(crate) fn load(&self, shard: ShardId) -> Load {
@@ -413,10 +431,6 @@ impl Cluster {
 
     fn space(&self, shard: ShardId) -> Space {
         self.nodes.get(&shard.node).map(|(_, space)| *space).unwrap_or_default()
-    }
-
-    pub(crate) fn rack(&self, shard: ShardId) -> Option<&str> {
-        self.nodes.get(&shard.node).map(|(node, _)| node.rack.as_str())
     }
 }
 

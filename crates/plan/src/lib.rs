@@ -8,6 +8,7 @@ pub mod aside;
 mod balance;
 pub mod cluster;
 pub mod connections;
+pub mod domains;
 pub mod drain;
 pub mod ended;
 pub mod handoff;

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_proto::limits::REPLICAS;
-use baton_proto::{Condition, Description, NodeId, Placement, RackId, ShardId, Time, VolumeId};
+use baton_proto::{Condition, Description, NodeId, Placement, ShardId, Time, VolumeId};
 
 use crate::balance::overfull;
 use crate::cluster::{Cause, Cluster, Policy, condition};
@@ -159,7 +159,7 @@ impl Planner {
         cluster: Cluster,
         moves: impl IntoIterator<Item = (VolumeId, Move)>,
     ) -> Vec<Page> {
-        if cluster.has_other_racks_than(&self.cluster) {
+        if cluster.domains().may_crowd_since(self.cluster.domains()) {
             self.suspects = cluster.shards().map(|(shard, _)| shard).collect();
         }
         let fetching = cluster.shards().map(|(shard, state)| {
@@ -390,9 +390,8 @@ impl Planner {
         self.count(&Move { from: left, to: new }, size, Some(parts));
         let progress = Progress { size, parts, ..Progress::new(next.clone(), self.now) };
         self.moves.insert(volume, progress);
-        let racks =
-            shards.map(|shard| self.cluster.rack(shard).map(RackId::named).unwrap_or_default());
-        let placement = Placement { version: placement.version + 1, shards, racks };
+        self.suspects.extend(shards.into_iter().filter(|&it| self.cluster.is_crowded(it, &shards)));
+        let placement = self.cluster.domains().placement(placement.version + 1, shards, &next.from);
         Decision::Start { placement, next, cause, from, to }
     }
 
@@ -438,9 +437,10 @@ impl Planner {
     ) -> impl Iterator<Item = ShardId> {
         let kept: Vec<_> = shards.into_iter().filter(|&other| other != shard).collect();
         let left = moving.filter(|it| it.to.contains(&shard)).into_iter().flat_map(|it| &it.from);
-        let cluster = &self.cluster;
-        left.copied()
-            .filter(move |&old| cluster.rack(old).is_some() && cluster.is_apart(old, &kept))
+        let (cluster, level) = (&self.cluster, self.cluster.domains().least_level(&shards));
+        left.copied().filter(move |&old| {
+            cluster.domains().location(old.node).is_some() && cluster.is_apart(level, old, &kept)
+        })
     }
 
     /// Whether a copy leaves enough room on `to` for the volumes that are at more risk.
@@ -627,3 +627,5 @@ mod model;
 mod room_tests;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod zone_tests;

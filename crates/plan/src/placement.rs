@@ -1,10 +1,11 @@
-//! Where replicas go. No I/O or clock, and one seed, so that a simulation can run it.
+//! Where replicas go. No I/O or clock, and one seed, so that a simulation can run it. A *domain* here
+//! is a rack, or a zone if [the cluster goes by those](crate::domains).
 //!
 //! A volume's first replica goes on the least loaded shard, its anchor, and the other two on that
-//! shard's neighbours. Those are on a few nodes in the next racks: on each, the shard with the same
+//! shard's neighbours. Those are on a few nodes in the next domains: on each, the shard with the same
 //! index as the anchor. So a shard has a bounded number of peers however large the cluster is.
 //!
-//! The anchor and its first neighbour in each of the next two racks make its *copyset*, which is
+//! The anchor and its first neighbour in each of the next two domains make its *copyset*, which is
 //! used unless another neighbour is clearly less loaded. So nearly all of a shard's messages go to
 //! four peers, and share packets. Each shard of a node has its copyset on different nodes, so a
 //! failed node's load still spreads over many.
@@ -23,9 +24,9 @@ use rand_pcg::Pcg64Mcg;
 
 use crate::room::Account;
 
-/// The nodes that an anchor's volumes are shared with, and the most racks that those are in.
+/// The nodes that an anchor's volumes are shared with, and the most domains that those are in.
 const NEIGHBOURS: usize = 6;
-const NEIGHBOUR_RACKS: usize = 3;
+const NEIGHBOUR_DOMAINS: usize = 3;
 /// A member of the copyset is passed over if its cost is this many times the cheapest neighbour's.
 const COPYSET_SLACK: f64 = 1.125;
 /// In a large cluster the anchor is the best of this many shards, drawn at random.
@@ -48,7 +49,7 @@ const BASES_MAX: usize = 4096;
 #[derive(Clone, Debug)]
 pub struct Site {
     pub node: NodeId,
-    pub rack: String,
+    pub domain: String,
     pub shards: u16,
 }
 
@@ -124,8 +125,8 @@ pub enum NoPlace {
 
 struct Slot {
     shard: ShardId,
-    rack: usize,
-    /// The node's place in its rack.
+    domain: usize,
+    /// The node's place in its domain.
     rank: usize,
     load: Load,
 }
@@ -133,9 +134,9 @@ struct Slot {
 pub struct Placer {
     slots: Vec<Slot>,
     slot_of: BTreeMap<ShardId, usize>,
-    /// Each rack's nodes, and the slots of each node's shards.
-    racks: Vec<Vec<std::ops::Range<usize>>>,
-    /// How many shards in each rack are up and have room.
+    /// Each domain's nodes, and the slots of each node's shards.
+    domains: Vec<Vec<std::ops::Range<usize>>>,
+    /// How many shards in each domain are up and have room.
     open: Vec<usize>,
     /// How many clones of each base it has placed. To forget that costs only some balance.
     clones: BTreeMap<BaseId, usize>,
@@ -146,24 +147,24 @@ impl Placer {
     /// Give the sites in the order in which they joined: then a new one changes few neighbours.
     /// Every shard counts as down until [`set_load`](Self::set_load).
     pub fn new(sites: &[Site], seed: u64) -> Self {
-        let (mut slots, mut racks) = (Vec::new(), Vec::<Vec<_>>::new());
-        let mut rack_numbers = BTreeMap::new();
+        let (mut slots, mut domains) = (Vec::new(), Vec::<Vec<_>>::new());
+        let mut domain_numbers = BTreeMap::new();
         for site in sites {
-            let rack = *rack_numbers.entry(&site.rack).or_insert(racks.len());
-            racks.resize(rack_numbers.len(), Vec::new());
-            let rank = racks[rack].len();
-            racks[rack].push(slots.len()..slots.len() + usize::from(site.shards));
+            let domain = *domain_numbers.entry(&site.domain).or_insert(domains.len());
+            domains.resize(domain_numbers.len(), Vec::new());
+            let rank = domains[domain].len();
+            domains[domain].push(slots.len()..slots.len() + usize::from(site.shards));
             slots.extend((0..site.shards).map(|index| {
                 let shard = ShardId { node: site.node, index };
-                Slot { shard, rack, rank, load: Load::default() }
+                Slot { shard, domain, rank, load: Load::default() }
             }));
         }
         let slot_of = slots.iter().enumerate().map(|(at, slot)| (slot.shard, at)).collect();
         Self {
             slots,
             slot_of,
-            open: vec![0; racks.len()],
-            racks,
+            open: vec![0; domains.len()],
+            domains,
             clones: BTreeMap::new(),
             random: Pcg64Mcg::seed_from_u64(seed),
         }
@@ -172,13 +173,13 @@ impl Placer {
     pub fn set_load(&mut self, shard: ShardId, load: Load) {
         if let Some(&at) = self.slot_of.get(&shard) {
             let (slot, is_open) = (&mut self.slots[at], |load: Load| load.up && load.has_room());
-            self.open[slot.rack] += usize::from(is_open(load));
-            self.open[slot.rack] -= usize::from(is_open(slot.load));
+            self.open[slot.domain] += usize::from(is_open(load));
+            self.open[slot.domain] -= usize::from(is_open(slot.load));
             slot.load = load;
         }
     }
 
-    /// The shards of a new volume, its first target first. They are in three racks, if there are
+    /// The shards of a new volume, its first target first. They are in three domains, if there are
     /// three. One may be down, if no other will do. They are counted at once, ahead of their next reports.
     pub fn place(&mut self) -> Result<[ShardId; REPLICAS], NoPlace> {
         let chosen = self.choose().ok_or_else(|| self.why_not())?;
@@ -225,7 +226,7 @@ impl Placer {
         if self.clones.len() > BASES_MAX {
             self.clones.clear();
         }
-        let nodes = self.racks.iter().map(Vec::len).sum::<usize>().max(1);
+        let nodes = self.domains.iter().map(Vec::len).sum::<usize>().max(1);
         let placed = self.clones.entry(base).or_default();
         // Every controller begins a base on the same shards, and different bases on different ones.
         let first = usize::from(Pcg64Mcg::seed_from_u64(base.number()).random::<u16>());
@@ -241,8 +242,9 @@ impl Placer {
         nth: Option<usize>,
     ) -> Result<[ShardId; REPLICAS], NoPlace> {
         let is_avoided = |at: &usize| {
-            let Slot { shard, rack, rank, load } = &self.slots[*at];
-            let is_other = |nth| nth % self.racks[*rack][*rank].len() != usize::from(shard.index);
+            let Slot { shard, domain, rank, load } = &self.slots[*at];
+            let is_other =
+                |nth| nth % self.domains[*domain][*rank].len() != usize::from(shard.index);
             (full.contains(&shard.node) || nth.is_some_and(is_other)) && !load.cramped
         };
         let avoided: Vec<_> = (0..self.slots.len()).filter(is_avoided).collect();
@@ -259,10 +261,11 @@ impl Placer {
         suits: impl Fn(ShardId) -> bool,
     ) -> Option<ShardId> {
         let known: Vec<_> = kept.iter().filter_map(|s| self.slot_of.get(s).copied()).collect();
-        // When a rack is down or full, thousands of volumes ask in vain. They search nothing.
-        let is_free =
-            |rack| self.racks() < REPLICAS || known.iter().all(|&at| self.slots[at].rack != rack);
-        if !(0..self.racks()).any(|rack| self.open[rack] > 0 && is_free(rack)) {
+        // When a domain is down or full, thousands of volumes ask in vain. They search nothing.
+        let is_free = |domain| {
+            self.domains() < REPLICAS || known.iter().all(|&at| self.slots[at].domain != domain)
+        };
+        if !(0..self.domains()).any(|domain| self.open[domain] > 0 && is_free(domain)) {
             return None;
         }
         let near = known.iter().flat_map(|&at| self.neighbours(at).concat()).collect();
@@ -270,8 +273,8 @@ impl Placer {
         Some(self.slots[at].shard)
     }
 
-    pub fn racks(&self) -> usize {
-        self.racks.len()
+    pub fn domains(&self) -> usize {
+        self.domains.len()
     }
 
     pub fn count_replica(&mut self, shard: ShardId) {
@@ -308,8 +311,8 @@ impl Placer {
         let mut third = self.companion(&[anchor, second], |_| true)?;
         if !self.slots[third].load.up {
             // A stranger that runs is better than a neighbour that may never return.
-            let [own, taken @ ..] = [third, anchor, second].map(|at| self.slots[at].rack);
-            let suits = |it: &Slot| it.load.up && (it.rack == own || !taken.contains(&it.rack));
+            let [own, taken @ ..] = [third, anchor, second].map(|at| self.slots[at].domain);
+            let suits = |it: &Slot| it.load.up && (it.domain == own || !taken.contains(&it.domain));
             third = self.companion(&[anchor, second], suits).unwrap_or(third);
         }
         Some([anchor, second, third])
@@ -319,14 +322,14 @@ impl Placer {
     fn companion(&mut self, taken: &[usize], allowed: impl Fn(&Slot) -> bool) -> Option<usize> {
         let near = self.neighbours(taken[0]);
         let best = self.cheapest_of_all(near.concat(), taken, &allowed)?;
-        let Slot { load, rack, .. } = self.slots[best];
+        let Slot { load, domain, .. } = self.slots[best];
         let cost_max = load.replica_cost() as f64 * COPYSET_SLACK;
-        let taken_racks: Vec<_> = taken.iter().map(|&at| self.slots[at].rack).collect();
+        let taken_domains: Vec<_> = taken.iter().map(|&at| self.slots[at].domain).collect();
         let is_as_good = |slot: &Slot| {
-            let is_apart = slot.rack == rack || !taken_racks.contains(&slot.rack);
+            let is_apart = slot.domain == domain || !taken_domains.contains(&slot.domain);
             slot.load.up && is_apart && slot.load.replica_cost() as f64 <= cost_max
         };
-        let copyset = near.iter().take(REPLICAS - 1).filter_map(|rack| rack.first().copied());
+        let copyset = near.iter().take(REPLICAS - 1).filter_map(|domain| domain.first().copied());
         self.cheapest(copyset, taken, is_as_good).or(Some(best))
     }
 
@@ -352,37 +355,37 @@ impl Placer {
         taken: &[usize],
         allowed: impl Fn(&Slot) -> bool,
     ) -> Option<usize> {
-        let Self { slots, racks, random, .. } = self;
+        let Self { slots, domains, random, .. } = self;
         let shares_node =
             |at: usize| taken.iter().any(|&t| slots[t].shard.node == slots[at].shard.node);
-        let shares_rack = |at: usize| taken.iter().any(|&t| slots[t].rack == slots[at].rack);
+        let shares_domain = |at: usize| taken.iter().any(|&t| slots[t].domain == slots[at].domain);
         candidates
             .into_iter()
-            .filter(|&at| racks.len() < REPLICAS || !shares_rack(at))
+            .filter(|&at| domains.len() < REPLICAS || !shares_domain(at))
             .filter(|&at| slots[at].load.has_room() && !shares_node(at) && allowed(&slots[at]))
             .min_by_key(|&at| {
                 let load = &slots[at].load;
-                (shares_rack(at), !load.up, load.replica_cost(), random.random::<u32>())
+                (shares_domain(at), !load.up, load.replica_cost(), random.random::<u32>())
             })
     }
 
-    /// Those in each of the next racks.
+    /// Those in each of the next domains.
     fn neighbours(&self, at: usize) -> Vec<Vec<usize>> {
-        let Slot { shard, rack, rank, .. } = self.slots[at];
-        let own_shards = self.racks[rack][rank].len();
-        // With too few racks, the anchor's own comes round again.
-        let racks = (self.racks.len() - 1).clamp(REPLICAS - 1, NEIGHBOUR_RACKS);
-        let in_rack = |distance: usize| {
-            let nodes = &self.racks[(rack + distance) % self.racks.len()];
+        let Slot { shard, domain, rank, .. } = self.slots[at];
+        let own_shards = self.domains[domain][rank].len();
+        // With too few domains, the anchor's own comes round again.
+        let domains = (self.domains.len() - 1).clamp(REPLICAS - 1, NEIGHBOUR_DOMAINS);
+        let in_domain = |distance: usize| {
+            let nodes = &self.domains[(domain + distance) % self.domains.len()];
             let first = rank + distance * (usize::from(shard.index) + 1);
             let on_node = |step: usize| {
                 let node = nodes[(first + step) % nodes.len()].clone();
                 let stride = own_shards.min(node.len());
                 node.skip(usize::from(shard.index) % stride).step_by(stride)
             };
-            (0..nodes.len().min(NEIGHBOURS / racks)).flat_map(on_node).collect()
+            (0..nodes.len().min(NEIGHBOURS / domains)).flat_map(on_node).collect()
         };
-        (1..=racks).map(in_rack).collect()
+        (1..=domains).map(in_domain).collect()
     }
 }
 

@@ -241,7 +241,7 @@ mod tests {
 
     #[test]
     fn a_salvaged_volume_needs_two_nodes_with_room_and_no_more() {
-        let site = |n: u64| Site { node: NodeId(n), rack: n.to_string(), shards: 1 };
+        let site = |n: u64| Site { node: NodeId(n), domain: n.to_string(), shards: 1 };
         let mut placer = Placer::new(&[1, 2, 3].map(site), 0);
         let up = Load { up: true, room: crate::room::Account::new(1 << 30, 0), ..Load::default() };
         let mut with = |node, load| {

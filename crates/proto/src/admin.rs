@@ -31,6 +31,8 @@ pub enum AdminMessage {
         /// As in [`Listing`].
         address: SocketAddr,
         catalog: Option<CatalogMark>,
+        /// A node that has one joins again once the cluster's version can carry it.
+        zone: Since<21, Option<String>>,
     },
     /// From a host agent, first on each connection to a controller: all that it exports.
     HostJoins {
@@ -262,9 +264,56 @@ pub struct Listing {
 /// The rest of a node's row in the catalog, which others keep in case that is lost.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
-    pub rack: String,
+    /// `RACK`, or from version 21 `ZONE/RACK`. The roster's file and its signature have no version, and
+    /// so can take no new field.
+    #[serde(rename = "rack")]
+    path: String,
     pub shards: u16,
     pub mode: NodeMode,
+}
+
+impl Site {
+    pub fn new(zone: &Zone, rack: &str, shards: u16, mode: NodeMode) -> Self {
+        let path = match zone {
+            Zone::None => rack.into(),
+            Zone::Named(zone) => format!("{zone}/{rack}"),
+            Zone::Missing => format!("/{rack}"),
+        };
+        Self { path, shards, mode }
+    }
+
+    pub fn rack(&self) -> &str {
+        self.path.split_once('/').map_or(&self.path, |(_, rack)| rack)
+    }
+
+    pub fn zone(&self) -> Zone {
+        match self.path.split_once('/') {
+            None => Zone::None,
+            Some(("", _)) => Zone::Missing,
+            Some((zone, _)) => Zone::Named(zone.into()),
+        }
+    }
+}
+
+/// A node's zone, as the cluster knows it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Zone {
+    /// While such a node is to stay, volumes are not kept in three zones.
+    #[default]
+    None,
+    Named(String),
+    /// It named none, though volumes were being kept in three zones. They still are, so it takes no replicas.
+    Missing,
+}
+
+impl Zone {
+    pub fn name(&self) -> Option<&str> {
+        match self {
+            Self::Named(name) => Some(name),
+            Self::None | Self::Missing => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -551,7 +600,7 @@ pub enum Command {
     /// To a shard: the volumes that it holds after this one, in order, a page at a time.
     List { after: VolumeId },
     /// Unused.
-    Salvage { volume: VolumeId, report: Moment, salvage: crate::v18::Salvage },
+    Salvage { volume: VolumeId, report: Moment, salvage: Box<crate::v18::Salvage> },
     /// To a shard: describe what it holds of the volume.
     Copies { volume: VolumeId },
     /// To a shard: erase a remnant. A replica is never erased by this.

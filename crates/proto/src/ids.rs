@@ -34,6 +34,8 @@ ids! {
     NodeId = "node-{:x}";
     /// A rack: the hash of the name in its nodes' configuration.
     RackId = "rack-{:x}";
+    /// A zone, such as a hall of racks: likewise.
+    ZoneId = "zone-{:x}";
     /// A host agent: the hash of the name in its certificate.
     HostId = "host-{:x}";
     /// A controller: the hash of the name in its certificate.
@@ -70,7 +72,7 @@ macro_rules! named {
     )*};
 }
 
-named!(NodeId, RackId, HostId, ControlId);
+named!(NodeId, RackId, ZoneId, HostId, ControlId);
 
 /// The number of an entry in a volume's log, counted from 1.
 pub type Index = u64;

@@ -1,9 +1,11 @@
 //! A volume's replicas: where they should be, which of them vote, and what makes a quorum.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::limits::REPLICAS;
-use crate::{DiskId, RackId, ReplicaId, ShardId};
+use crate::{DiskId, NodeId, RackId, ReplicaId, ShardId, Since, ZoneId};
 
 /// Where the catalog wants a volume's replicas.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -13,9 +15,17 @@ pub struct Placement {
     pub shards: [ShardId; REPLICAS],
     /// The rack of each of those shards.
     pub racks: [RackId; REPLICAS],
+    /// Set for a move into three zones: those of the shards' nodes, and of the nodes that the volume is
+    /// leaving. A member does not record its zone, since it may be older than the zones.
+    #[serde(default)]
+    pub zones: Since<21, Option<Box<BTreeMap<NodeId, ZoneId>>>>,
 }
 
 impl Placement {
+    pub fn new(version: u64, shards: [ShardId; REPLICAS], racks: [RackId; REPLICAS]) -> Self {
+        Self { version, shards, racks, zones: Since(None) }
+    }
+
     pub fn is_well_formed(&self) -> bool {
         are_distinct(&self.shards.map(|shard| shard.node))
     }
@@ -26,7 +36,11 @@ impl Placement {
 
     /// Whether one fault that this placement is meant to survive could take both members.
     pub fn shares_failure_domain(&self, a: &Member, b: &Member) -> bool {
-        a.shard.node == b.shard.node || (self.is_in_three_racks() && a.rack == b.rack)
+        let zone = |member: &Member| self.zones.0.as_ref()?.get(&member.shard.node);
+        match zone(a).zip(zone(b)) {
+            Some((a, b)) => a == b,
+            None => a.shard.node == b.shard.node || (self.is_in_three_racks() && a.rack == b.rack),
+        }
     }
 }
 

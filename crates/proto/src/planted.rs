@@ -31,6 +31,8 @@ pub enum Bug {
     RemnantRefusesWholeExtent,
     MergeWaitsForAnyRepair,
     VotersShareADomain,
+    LeavingZoneIsForgotten,
+    RebuildLeavesAZone,
     SnapshotOmitsGaps,
     EraNotPromised,
     RosterNotJoint,

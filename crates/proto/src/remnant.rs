@@ -42,7 +42,7 @@ impl SnapshotId {
 impl Placement {
     /// Where a clone finds a remnant. Remnants don't move, so no version is later.
     pub fn of_remnant(shard: ShardId) -> Self {
-        Self { version: u64::MAX, shards: [shard; REPLICAS], racks: [RackId(0); REPLICAS] }
+        Self::new(u64::MAX, [shard; REPLICAS], [RackId(0); REPLICAS])
     }
 
     /// Undoes [`of_remnant`](Self::of_remnant).

@@ -72,7 +72,7 @@ impl State {
             ownership: Ownership::default(),
             snapshots: Snapshots::default(),
             labels: Labels::default(),
-            placement: Placement { version: 0, shards, racks },
+            placement: Placement::new(0, shards, racks),
             written_off: None,
             members: (1..).zip(founders).map(member).collect(),
             last_member: ReplicaId(REPLICAS as u64),

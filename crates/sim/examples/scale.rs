@@ -170,7 +170,7 @@ fn measure(nodes: usize, volumes_per_node: usize) -> Verdict<Figures> {
 
 fn placer(nodes: usize) -> Placer {
     let site =
-        |n| Site { node: Fleet::shard_id(n).node, rack: (n / RACK_NODES).to_string(), shards: 1 };
+        |n| Site { node: Fleet::shard_id(n).node, domain: (n / RACK_NODES).to_string(), shards: 1 };
     let mut placer = Placer::new(&Vec::from_iter((0..nodes).map(site)), 0);
     let load =
         Load { up: true, room: baton_plan::room::Account::new(1 << 48, 0), ..Load::default() };

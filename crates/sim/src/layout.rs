@@ -1,7 +1,9 @@
-//! Which processes are one node's shards, and which nodes share a rack.
+//! Which processes are one node's shards, and which nodes share a rack or a zone.
 
 use std::ops::Range;
 
+use baton_plan::domains::Domains;
+use baton_proto::admin::Zone;
 use baton_proto::{NodeId, RackId, ShardId};
 
 use crate::network::Pid;
@@ -14,6 +16,8 @@ pub struct Layout {
     /// Of each node.
     pub shards: usize,
     pub racks: usize,
+    /// The racks go round these. It is 0, or at least three.
+    pub zones: usize,
 }
 
 impl Layout {
@@ -50,6 +54,28 @@ impl Layout {
 
     pub fn rack_id(self, shard: ShardId) -> RackId {
         RackId::named(&self.rack_name(self.pid_of(shard)))
+    }
+
+    pub fn zone(self, shard: Pid) -> Zone {
+        match self.zones {
+            0 => Zone::None,
+            _ => Zone::Named(self.domain_of(shard).to_string()),
+        }
+    }
+
+    /// The widest failure domain that it is in: its zone, or its rack if there are none.
+    pub fn domain_of(self, shard: Pid) -> usize {
+        self.rack_of(shard).checked_rem(self.zones).unwrap_or(self.rack_of(shard))
+    }
+
+    /// The nodes in the same one as this shard.
+    pub fn domain(self, shard: Pid) -> Vec<Pid> {
+        (0..self.nodes).filter(|&it| self.domain_of(it) == self.domain_of(shard)).collect()
+    }
+
+    pub fn domains(self) -> Domains {
+        let nodes = Vec::from_iter((0..self.nodes).map(|it| (self.zone(it), self.rack_name(it))));
+        Domains::new((0..).zip(&nodes).map(|(id, (zone, rack))| (NodeId(id), zone, &**rack, true)))
     }
 
     /// The nodes in the same rack as this shard.

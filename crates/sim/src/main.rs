@@ -60,6 +60,11 @@ struct Setup {
     // the agent (journal/handover.md).
     #[arg(long)]
     handovers: bool,
+    /// Put the racks in zones
+    // It is off so that each seed that has failed still does what it did. Turn it on after a change to
+    // placement or to the change of members (journal/zones.md).
+    #[arg(long)]
+    zones: bool,
 }
 
 impl Setup {
@@ -70,6 +75,7 @@ impl Setup {
             Self { no_snapshots: true, .. } => Clusters::WithoutSnapshots,
             Self { calm: true, .. } => Clusters::Calm,
             Self { handovers: true, .. } => Clusters::HandingOver,
+            Self { zones: true, .. } => Clusters::Zoned,
             _ => Clusters::Any,
         };
         swarm::run_in(clusters, seed, trace)

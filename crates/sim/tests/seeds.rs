@@ -46,6 +46,21 @@ fn a_successor_that_forgets_what_was_in_flight_is_caught() {
 }
 
 #[test]
+fn a_few_hundred_seeds_keep_every_promise_in_zones() {
+    assert_all_hold(Clusters::Zoned, (0..200).into_par_iter());
+}
+
+#[test]
+fn a_target_that_is_not_told_the_zone_of_a_leaving_voter_is_caught() {
+    assert_caught_in(Clusters::Zoned, Bug::LeavingZoneIsForgotten, Promise::SpareDomain);
+}
+
+#[test]
+fn a_rebuild_that_leaves_a_zone_is_caught() {
+    assert_caught_in(Clusters::Zoned, Bug::RebuildLeavesAZone, Promise::SpareDomain);
+}
+
+#[test]
 fn a_write_ends_beside_a_stalled_node_and_a_full_one_that_loses_a_drive() {
     assert_all_hold(Clusters::Any, [4_034_994].into_par_iter());
 }
@@ -96,16 +111,21 @@ fn a_seed_replays_exactly() {
 }
 
 fn assert_caught(bug: Bug, promise: Promise) {
+    assert_caught_in(Clusters::Any, bug, promise);
+}
+
+fn assert_caught_in(clusters: Clusters, bug: Bug, promise: Promise) {
+    let run = |seed| swarm::run_in(clusters, seed, Trace::default());
     let breaks = |&seed: &u64| {
         Bug::plant_in_thread(Some(bug));
-        let verdict = swarm::run(seed, Trace::default());
+        let verdict = run(seed);
         Bug::plant_in_thread(None);
         verdict.is_err_and(|v| v.promise == promise)
     };
     // A rare bug takes minutes to find on one core, and a common one needs only the first few seeds.
     let search = |first| (first..first + 8).into_par_iter().find_first(breaks);
     let seed = (0..2000).step_by(8).find_map(search).expect("no seed caught it");
-    assert!(swarm::run(seed, Trace::default()).is_ok(), "seed {seed} fails without the bug too");
+    assert!(run(seed).is_ok(), "seed {seed} fails without the bug too");
 }
 
 #[test]

@@ -23,6 +23,9 @@ pub struct Options {
     /// A node's rack; a volume's replicas go to three different ones [default: as before, or the machine's name]
     #[arg(long)]
     rack: Option<String>,
+    /// What a node's rack is in, such as a hall; with three, replicas go to different ones [default: as before]
+    #[arg(long)]
+    zone: Option<String>,
     /// How many cores a node uses [default: as before, or half of the machine's, up to 8]
     #[arg(long)]
     cores: Option<u16>,
@@ -191,6 +194,8 @@ impl Machine {
                 self.options.rack.as_ref().or(former.map(|it| &it.rack)).unwrap_or(&self.name);
             config.insert("cores".into(), u32::from(cores).into());
             config.insert("rack".into(), rack.clone().into());
+            let zone = self.options.zone.as_ref().or(former.and_then(|it| it.zone.as_ref()));
+            config.extend(zone.map(|it| ("zone".into(), it.clone().into())));
             if let Some(former) = former {
                 config.insert("port".into(), u32::from(former.port).into());
                 self.keep_drives(&former.drives, &mut config);

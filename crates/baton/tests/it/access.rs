@@ -170,6 +170,7 @@ fn a_host_cannot_pose_as_a_node_a_controller_or_another_host() {
     for message in [
         AdminMessage::HostJoins { generations: vec![], may_be_old: false },
         AdminMessage::NodeJoins {
+            zone: Default::default(),
             rack: "r9".into(),
             shards: 1,
             retiring: 0,

@@ -221,6 +221,16 @@ fn the_only_node_that_a_filling_clone_reaches_may_not_stop() {
 
 #[test]
 fn no_rebuild_begins_until_the_window_has_ended() {
+    rebuild_after_a_window(|node| format!("rack drain {}", node.rack));
+}
+
+/// H506.
+#[test]
+fn a_node_has_a_window_as_a_rack_does() {
+    rebuild_after_a_window(|node| format!("node drain {}", node.name));
+}
+
+fn rebuild_after_a_window(drain: fn(&Node) -> String) {
     let cluster = TestCluster::with(Shape {
         nodes: 4,
         racks: 4,
@@ -230,8 +240,9 @@ fn no_rebuild_begins_until_the_window_has_ended() {
     cluster.api.vm("vm", "h1", &["disk"], GIB);
     cluster.api.wait_healthy("disk");
     let before = nodes_of_disk(&cluster);
-    let Node { name, rack, .. } = cluster.api.get(&format!("nodes/{}", before[0])).ok();
-    cluster.baton(&format!("rack drain {rack} --window 3600")).ok();
+    let node: Node = cluster.api.get(&format!("nodes/{}", before[0])).ok();
+    let (drain, name) = (drain(&node), node.name);
+    cluster.baton(&format!("{drain} --window 3600")).ok();
     // The window outlives a restart of either.
     kill(&cluster, &[&name, "c1"]);
     cluster.revive("c1");
@@ -241,7 +252,7 @@ fn no_rebuild_begins_until_the_window_has_ended() {
     assert_eq!(nodes_of_disk(&cluster), before);
     assert!(status(&cluster.api).problems.iter().any(|it| it.advice.contains("elsewhere in 35")));
 
-    cluster.baton(&format!("rack drain {rack} --window 1")).ok();
+    cluster.baton(&format!("{drain} --window 1")).ok();
     wait_until("it is rebuilt", || {
         let nodes = nodes_of_disk(&cluster);
         nodes.len() == 3 && !nodes.contains(&name)

@@ -136,6 +136,11 @@ impl Run {
                 let rack = &self.stage.racks[nodes[0]];
                 nodes.retain(|node| self.stage.racks[*node] == *rack);
             }
+            (_, Some(Pick::Zone)) => {
+                let none = || Error::Impossible("a node has no zone".into());
+                let zone = self.stage.zones[nodes[0]].as_ref().ok_or_else(none)?;
+                nodes.retain(|node| self.stage.zones[*node].as_ref() == Some(zone));
+            }
             (_, Some(Pick::Busiest)) => {
                 let now = self.requests_served().await;
                 if now.iter().all(|count| *count == 0)

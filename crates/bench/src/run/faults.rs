@@ -172,15 +172,16 @@ impl Run {
         let lasting = outages.iter().filter(|(_, lasts)| *lasts).map(|(outage, _)| outage);
         let lost = lasting.chain([outage]).filter(|outage| outage.effect == Effect::Away);
         let lost: BTreeSet<_> = lost.flat_map(|outage| &outage.nodes).collect();
-        let racks = |nodes: &mut dyn Iterator<Item = usize>| {
-            nodes.map(|node| &self.stage.racks[node]).collect::<BTreeSet<_>>().len()
+        let racks = Vec::from_iter(self.stage.racks.iter().cloned().map(Some));
+        let is_one_of_three = |domains: &[Option<String>]| {
+            BTreeSet::from_iter(lost.iter().map(|node| &domains[**node])).len() == 1
+                && domains.iter().all(Option::is_some)
+                && BTreeSet::from_iter(domains).len() >= 3
         };
-        let is_one_of_three_racks = racks(&mut lost.iter().map(|node| **node)) == 1
-            && racks(&mut (0..self.stage.nodes.len())) >= 3;
         let befalls_only_nodes = outage.hosts.is_empty() && !outage.nodes.is_empty();
         befalls_only_nodes
             && outage.effect != Effect::Cut
-            && (lost.len() <= 1 || is_one_of_three_racks)
+            && (lost.len() <= 1 || is_one_of_three(&racks) || is_one_of_three(&self.stage.zones))
     }
 
     /// A node that has lost data needs both other replicas in order to catch up.

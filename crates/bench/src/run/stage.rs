@@ -20,6 +20,7 @@ pub struct Stage {
     pub nodes: Vec<String>,
     /// Each node's rack.
     pub racks: Vec<String>,
+    pub zones: Vec<Option<String>>,
     /// Empty where the agents need none: on loopback, or under release 0.3.0.
     pub metrics_token: String,
     /// Absent if the cluster was already running.
@@ -60,6 +61,7 @@ impl Stage {
         let shape = Shape {
             nodes,
             racks,
+            zones: workload.cluster.zones,
             hosts,
             cores_per_node,
             drives_per_node,
@@ -86,6 +88,7 @@ impl Stage {
         let cluster = &local.cluster;
         let names = |role| cluster.with_role(role).map(|it| it.name().to_owned()).collect();
         let racks = cluster.with_role(Role::Node).filter_map(|node| node.entry().rack).collect();
+        let zones = cluster.with_role(Role::Node).map(|node| node.entry().zone).collect();
         let agents =
             cluster.with_role(Role::Host).map(|it| format!("{}={}", it.name(), it.metrics()));
         let loopback = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
@@ -93,7 +96,15 @@ impl Stage {
         let api = persistent(Client::new(&[cluster.api()], cluster.token()));
         let (hosts, nodes) = (names(Role::Host), names(Role::Node));
         Ok((
-            Self { api, hosts, nodes, racks, metrics_token: String::new(), cluster: Some(local) },
+            Self {
+                api,
+                hosts,
+                nodes,
+                racks,
+                zones,
+                metrics_token: String::new(),
+                cluster: Some(local),
+            },
             workers,
         ))
     }
@@ -104,8 +115,8 @@ impl Stage {
         listen: SocketAddr,
         workers: usize,
     ) -> Result<(Self, Workers), Error> {
-        let (nodes, racks) =
-            api.all::<Node>().await?.into_iter().map(|it| (it.name, it.rack)).unzip();
+        let (nodes, racks, zones) =
+            api.all::<Node>().await?.into_iter().map(|it| (it.name, it.rack, it.zone)).collect();
         let metrics_token = match api.metrics_token().await {
             Err(error) if error.code() == Some(baton_api::Code::NotFound) => String::new(),
             answer => answer?.token,
@@ -118,7 +129,7 @@ impl Stage {
             return Err(Error::Impossible(problem));
         }
         Ok((
-            Self { api: persistent(api), hosts, nodes, racks, metrics_token, cluster: None },
+            Self { api: persistent(api), hosts, nodes, racks, zones, metrics_token, cluster: None },
             workers,
         ))
     }

@@ -130,6 +130,7 @@ pub enum Action {
 pub enum Pick {
     Busiest,
     Rack,
+    Zone,
     All,
     /// The nodes of the nearest event above, in the file, that chose its own.
     Same,
@@ -166,7 +167,7 @@ impl Workload {
         self.events[..index].iter().rposition(|event| {
             matches!(
                 event.action.nodes(),
-                (Some(1..), _) | (_, Some(Pick::Busiest | Pick::Rack | Pick::All))
+                (Some(1..), _) | (_, Some(Pick::Busiest | Pick::Rack | Pick::Zone | Pick::All))
             )
         })
     }
@@ -192,6 +193,10 @@ impl Event {
                 cluster.nodes
             }
             Some(Pick::Rack) => cluster.nodes.div_ceil(cluster.racks.max(1)),
+            Some(Pick::Zone) => {
+                let zones = cluster.zones.ok_or("pick = \"zone\" needs `zones` in [cluster]")?;
+                cluster.nodes.div_ceil(zones.max(1))
+            }
         };
         let may_move = || require(cluster.hosts > 1, "a move needs a second host");
         let moves = |overlap_s, abort_share| {

@@ -60,6 +60,8 @@ pub struct Shape {
     pub nodes: usize,
     #[serde(default = "number::<3>")]
     pub racks: usize,
+    /// The racks are spread evenly over these.
+    pub zones: Option<usize>,
     #[serde(default = "number::<1>")]
     pub cores_per_node: usize,
     pub hosts: usize,

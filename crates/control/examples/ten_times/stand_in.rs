@@ -111,6 +111,7 @@ impl StandIn {
         let joins = match self.shards.len() as u16 {
             0 => AdminMessage::HostJoins { generations: Vec::new(), may_be_old: false },
             shards => AdminMessage::NodeJoins {
+                zone: Default::default(),
                 rack: format!("r{}", number % 25),
                 shards,
                 retiring: 0,

@@ -685,6 +685,8 @@ impl Work {
 pub struct Node {
     pub name: String,
     pub rack: String,
+    #[serde(default)]
+    pub zone: baton_proto::Since<21, admin::Zone>,
     /// Where its first shard listens.
     pub address: SocketAddr,
     pub joined_ms: u64,
@@ -725,7 +727,8 @@ impl Node {
         let Listing { node_name, address, site, .. } = entry.listing.clone();
         Self {
             name: node_name,
-            rack: site.rack,
+            rack: site.rack().into(),
+            zone: baton_proto::Since(site.zone()),
             address,
             joined_ms: old.map_or_else(now_ms, |old| old.joined_ms),
             mode: match site.mode {
@@ -762,8 +765,17 @@ impl Node {
             NodeMode::Removing => admin::NodeMode::Removing,
             NodeMode::Removed => admin::NodeMode::Removed,
         };
-        let site = Site { rack: self.rack.clone(), shards: self.shard_count, mode };
+        let site = Site::new(&self.zone.0, &self.rack, self.shard_count, mode);
         Listing { node: self.id(), node_name: self.name.clone(), address: self.address, site }
+    }
+
+    pub fn zone(&self) -> Option<&str> {
+        self.zone.0.name()
+    }
+
+    /// Whether each of its shards has been heard from.
+    pub fn has_joined(&self) -> bool {
+        (0..self.shard_count).all(|index| self.shards.contains_key(&index))
     }
 
     pub fn is_staying(&self) -> bool {

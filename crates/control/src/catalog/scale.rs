@@ -47,6 +47,7 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
                 version: 0,
                 shards: [0, 1, 2].map(|i| shard(number + i)),
                 racks: [0, 1, 2].map(RackId),
+                zones: Default::default(),
             },
             founders: None,
             limits: Limits::default(),

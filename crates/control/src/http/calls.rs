@@ -19,10 +19,10 @@ use crate::members::Registrar;
 use crate::members::Versions;
 use crate::nodes::additions::DriveAdditions;
 use crate::nodes::catch_up::CatchUps;
+use crate::nodes::domains::DomainDrains;
 use crate::nodes::doubts::Doubts;
 use crate::nodes::drives::Drives;
 use crate::nodes::modes::NodeModes;
-use crate::nodes::racks::Racks;
 use crate::nodes::views::NodeViews;
 use crate::recovery::{Rebuilder, Witnesses};
 use crate::room::Room;
@@ -60,7 +60,7 @@ pub struct Calls {
     pub migrations: Arc<Migrations>,
     pub node_modes: Arc<NodeModes>,
     pub node_views: Arc<NodeViews>,
-    pub racks: Arc<Racks>,
+    pub domain_drains: Arc<DomainDrains>,
     pub rebuilder: Arc<Rebuilder>,
     pub registrar: Arc<Registrar>,
     pub remnant_exports: Arc<RemnantExports>,

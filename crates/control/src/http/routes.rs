@@ -78,6 +78,8 @@ pub fn calls() -> (Router<Arc<Calls>>, OpenApi) {
             .routes(routes!(can_stop))
             .routes(routes!(drain_rack))
             .routes(routes!(undrain_rack))
+            .routes(routes!(drain_zone))
+            .routes(routes!(undrain_zone))
             .routes(routes!(catch_up))
             .routes(routes!(remove_node))
             .routes(routes!(expel_lost))
@@ -553,7 +555,7 @@ async fn drain_node(
     if options.if_draining {
         return repeat(|| control.node_modes.check_drain(&name)).await.map(Json);
     }
-    repeat(|| control.node_modes.set(&name, NodeMode::Draining)).await.map(Json)
+    repeat(|| control.node_modes.drain(&name, options.window_s)).await.map(Json)
 }
 
 /// Ends a drain or a removal. What has moved stays where it is.
@@ -571,7 +573,7 @@ async fn can_stop(
     Names([name]): Names<1>,
     Filtered(others): Filtered<StoppedWith>,
 ) -> Result<Json<CanStop>> {
-    repeat(|| control.racks.can_stop(&name, &others)).await.map(Json)
+    repeat(|| control.domain_drains.can_stop(&name, &others)).await.map(Json)
 }
 
 /// Drains a rack's nodes in turn, unless a volume would lose its majority. A refusal leaves the earlier ones drained.
@@ -582,14 +584,32 @@ async fn drain_rack(
     Names([name]): Names<1>,
     Options(drain): Options<RackDrain>,
 ) -> Result<Json<Rack>> {
-    repeat(|| control.racks.drain(&name, drain)).await.map(Json)
+    repeat(|| control.domain_drains.drain(Domain::Rack, &name, drain)).await.map(Json)
 }
 
 /// Ends the drains of a rack's nodes, and their window.
 #[utoipa::path(post, path = "/v1/racks/{name}/undrain", params(("name" = String, Path)),
     responses((status = OK, body = Rack)))]
 async fn undrain_rack(State(control): Control, Names([name]): Names<1>) -> Result<Json<Rack>> {
-    repeat(|| control.racks.undrain(&name)).await.map(Json)
+    repeat(|| control.domain_drains.undrain(Domain::Rack, &name)).await.map(Json)
+}
+
+/// Drains a zone's nodes, as a rack's are.
+#[utoipa::path(post, path = "/v1/zones/{name}/drain", params(("name" = String, Path)),
+    request_body = Option<RackDrain>, responses((status = OK, body = Rack)))]
+async fn drain_zone(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Options(drain): Options<RackDrain>,
+) -> Result<Json<Rack>> {
+    repeat(|| control.domain_drains.drain(Domain::Zone, &name, drain)).await.map(Json)
+}
+
+/// Ends the drains of a zone's nodes, and their window.
+#[utoipa::path(post, path = "/v1/zones/{name}/undrain", params(("name" = String, Path)),
+    responses((status = OK, body = Rack)))]
+async fn undrain_zone(State(control): Control, Names([name]): Names<1>) -> Result<Json<Rack>> {
+    repeat(|| control.domain_drains.undrain(Domain::Zone, &name)).await.map(Json)
 }
 
 /// Asks the targets of a node's volumes whether its replicas are current.
@@ -892,7 +912,7 @@ async fn waits(State(control): Control, Names([name]): Names<1>) -> Result<Json<
     repeat(|| control.usage.waits(&name)).await.map(Json)
 }
 
-/// Says how full each node and rack is, and whether its loss could be repaired.
+/// Says how full each node, rack and zone is, and whether its loss could be repaired.
 #[utoipa::path(get, path = "/v1/capacity", responses((status = OK, body = Capacity)))]
 async fn capacity(State(control): Control) -> Result<Json<Capacity>> {
     control.node_views.await_admissions().await;

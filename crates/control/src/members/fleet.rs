@@ -120,7 +120,7 @@ impl Fleet {
         if old.revoked != inner.roster.revoked {
             inner.review_last_generation();
         }
-        if old.nodes != inner.roster.nodes {
+        if old.nodes != inner.roster.nodes || old.domains != inner.roster.domains {
             inner.placer = Placer::new(&sites(&inner.roster), rand::random());
             let shards: Vec<_> = inner.sightings.keys().copied().collect();
             shards.into_iter().for_each(|shard| inner.update_placer(shard));
@@ -407,11 +407,11 @@ impl Inner {
     }
 
     fn node_state(&self, node: &Node, grace: Duration) -> NodeState {
-        let (id, indexes) = (node.id(), 0..node.shard_count);
+        let id = node.id();
         let mode = match node.mode {
             NodeMode::Removing | NodeMode::Removed => Mode::Removing,
             _ if self.roster.is_revoked(node) => Mode::Removing,
-            _ if !indexes.clone().all(|index| node.shards.contains_key(&index)) => Mode::Joining,
+            _ if !node.has_joined() => Mode::Joining,
             NodeMode::Draining => Mode::Draining,
             NodeMode::Active => Mode::Active,
         };
@@ -439,7 +439,7 @@ impl Inner {
         // A shard is dropped once it is empty, but a replica may have been placed there and never built.
         let ever = node.shards.keys().last().map_or(0, |last| last.saturating_add(1));
         let shards = (0..ever.max(node.shard_count)).map(state).collect();
-        NodeState { id, rack: node.rack.clone(), mode, shards }
+        NodeState { id, zone: node.zone.0.clone(), rack: node.rack.clone(), mode, shards }
     }
 
     fn mark_down(&mut self, shard: ShardId) {
@@ -465,12 +465,13 @@ fn is_overdue(last_report: Instant) -> bool {
 /// The nodes that are here to stay, and whose shards have all joined.
 fn sites(roster: &Roster) -> Vec<Site> {
     let mut nodes: Vec<_> = roster.nodes.values().collect();
-    nodes.retain(|node| node.is_staying());
-    nodes.retain(|node| (0..node.shard_count).all(|index| node.shards.contains_key(&index)));
+    nodes.retain(|node| node.is_staying() && node.has_joined());
     nodes.sort_by_key(|node| (node.joined_ms, &node.name));
-    let site =
-        |node: &Node| Site { node: node.id(), rack: node.rack.clone(), shards: node.cores() };
-    nodes.into_iter().map(site).collect()
+    let site = |node: &Node| {
+        let domain = roster.domains.level().domain(&node.zone.0, &node.rack)?.to_owned();
+        Some(Site { node: node.id(), domain, shards: node.cores() })
+    };
+    nodes.into_iter().filter_map(site).collect()
 }
 
 #[cfg(test)]

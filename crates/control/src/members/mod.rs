@@ -16,7 +16,7 @@ mod paused_guests;
 mod peers;
 mod publisher;
 mod registrar;
-mod roster;
+pub mod roster;
 mod screening;
 mod switchboard;
 mod tally;

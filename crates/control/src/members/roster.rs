@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use baton_api::NodeMode;
-use baton_proto::admin::AdminMessage;
+use baton_plan::domains::{Domains, Level};
+use baton_proto::admin::{AdminMessage, Zone};
 use baton_proto::roster::{self, Enrolment, Entry, MemberState};
 use baton_proto::{HostId, Identity, NodeId, RackId, Role, Salvaged, ShardId, VolumeId};
 
@@ -23,6 +24,7 @@ pub const PAUSE: Duration = Duration::from_millis(20);
 pub struct Roster {
     pub version: Option<RosterVersion>,
     pub nodes: BTreeMap<NodeId, Node>,
+    pub domains: Domains,
     pub hosts: HashMap<HostId, String>,
     pub revoked: BTreeSet<Identity>,
     pub enrolments: BTreeMap<Identity, Enrolment>,
@@ -49,15 +51,17 @@ impl Roster {
             catalog.all::<Enrolled>(""),
         )?;
         enrolments.extend(enrolled.into_iter().map(|it| (it.member, it.enrolment)));
-        Ok(Self {
+        let roster = Self {
             version,
+            domains: Domains::default(),
             nodes: nodes.into_iter().map(|node| (node.id(), node)).collect(),
             hosts: hosts.into_iter().map(|host| (host.id(), host.name)).collect(),
             salvages: salvages.into_iter().map(|it| (it.volume, it.count)).collect(),
             revoked: revoked.into_iter().collect(),
             enrolments,
             confirmed,
-        })
+        };
+        Ok(Self { domains: domains(roster.nodes.values(), &roster.revoked), ..roster })
     }
 
     /// The members, as a signed roster has them.
@@ -122,7 +126,23 @@ impl Roster {
     }
 
     pub fn rack(&self, shard: ShardId) -> RackId {
-        self.nodes.get(&shard.node).map(|node| RackId::named(&node.rack)).unwrap_or_default()
+        self.domains.rack(shard)
+    }
+
+    /// Such as "rack r1": the node's zone if volumes are kept in three, and otherwise its rack.
+    pub fn domain_name(&self, node: &Node) -> String {
+        domain_name(self.domains.level(), node)
+    }
+
+    /// The zone of a node whose config names `named`. Once volumes are kept in three zones, a config that
+    /// names none does not end that.
+    pub fn zone_for(&self, known: Option<&Node>, named: Option<&str>) -> Zone {
+        let is_in_force = self.domains.level() == Level::Zone;
+        match named.or(known.and_then(Node::zone).filter(|_| is_in_force)) {
+            Some(zone) => Zone::Named(zone.into()),
+            None if is_in_force => Zone::Missing,
+            None => Zone::None,
+        }
     }
 
     pub fn host_name(&self, host: HostId) -> String {
@@ -168,6 +188,22 @@ impl Roster {
             salvaged.map(|(&volume, &count)| Salvaged { volume, count }).collect();
         let salvaged = salvaged.chunks(LISTINGS_MAX).map(|it| AdminMessage::Salvaged(it.into()));
         salvaged.chain(directory).chain(revoked.unwrap_or_default()).collect()
+    }
+}
+
+pub fn domains<'a>(nodes: impl Iterator<Item = &'a Node>, revoked: &BTreeSet<Identity>) -> Domains {
+    Domains::new(nodes.map(|node| {
+        let is_revoked = revoked.contains(&Identity::new(Role::Node, &node.name));
+        let is_staying = node.is_staying() && node.has_joined() && !is_revoked;
+        (node.id(), &node.zone.0, node.rack.as_str(), is_staying)
+    }))
+}
+
+/// A node that lacks a zone goes by its rack.
+pub fn domain_name(level: Level, node: &Node) -> String {
+    match node.zone().filter(|_| level == Level::Zone) {
+        Some(zone) => format!("zone {zone}"),
+        None => format!("rack {}", node.rack),
     }
 }
 

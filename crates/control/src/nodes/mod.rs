@@ -2,11 +2,11 @@
 
 pub mod additions;
 pub mod catch_up;
+pub mod domains;
 pub mod doubts;
 pub mod drives;
 pub mod link_tests;
 pub mod losses;
 pub mod modes;
-pub mod racks;
 pub mod stakes;
 pub mod views;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_api::{self as api, NodeMode};
+use baton_plan::domains::Level;
 use baton_plan::drain::{self, Fitness};
 use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
 use baton_proto::peer::Space;
@@ -15,7 +16,7 @@ use futures_util::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
 use crate::catalog::Catalog;
-use crate::catalog::rows::{Node, RosterVersion, Volume};
+use crate::catalog::rows::{Node, RosterVersion, Volume, now_ms};
 use crate::failure::{Failure, Result, known};
 use crate::members::{Fleet, Registrar, Roster, Targets};
 use crate::nodes::drives::Drives;
@@ -34,6 +35,20 @@ const SETTLING_TIME: Duration = REPORT_INTERVAL.saturating_add(Duration::from_mi
 const ASKING_TIME: Duration = CALL_TIMEOUT.checked_div(2).unwrap();
 /// That repeat may come by way of two other controllers.
 const RESUMED_WITHIN: Duration = CALL_TIMEOUT.saturating_mul(2);
+/// Volumes have only two replicas for as long as a window lasts.
+const WINDOW_S_MAX: u64 = 24 * 3600;
+
+pub fn check_window(window_s: Option<u64>) -> Result<()> {
+    match window_s > Some(WINDOW_S_MAX) {
+        true => Err(Failure::Malformed(format!("a window is at most {WINDOW_S_MAX} s"))),
+        false => Ok(()),
+    }
+}
+
+/// For a window that begins now.
+pub fn window_end(window_s: Option<u64>) -> Since<19, u64> {
+    Since(window_s.map_or(0, |it| now_ms() + 1000 * it))
+}
 
 /// The node, the others that stop with it, and the volumes that are exempt.
 type Check = (NodeId, BTreeSet<NodeId>, BTreeSet<VolumeId>);
@@ -105,7 +120,22 @@ impl NodeModes {
             .ok_or_else(ended)
     }
 
+    /// On a node that is drained already, a window replaces the one that it has.
+    pub async fn drain(&self, name: &str, window_s: Option<u64>) -> Result<api::Node> {
+        check_window(window_s)?;
+        self.set_for(name, NodeMode::Draining, window_s).await
+    }
+
     pub async fn set(&self, name: &str, mode: NodeMode) -> Result<api::Node> {
+        self.set_for(name, mode, None).await
+    }
+
+    async fn set_for(
+        &self,
+        name: &str,
+        mode: NodeMode,
+        window_s: Option<u64>,
+    ) -> Result<api::Node> {
         let mut transaction = self.catalog.transaction();
         // Two nodes that may each go, but not both, must not be let go at once.
         transaction.get::<RosterVersion>("").await?;
@@ -123,18 +153,20 @@ impl NodeModes {
                 return Err(Failure::Expelled(node.name));
             }
             // It only looks again. A commit that met an undrain would be repeated, and undo that.
-            (NodeMode::Draining, NodeMode::Draining) => {
+            (NodeMode::Draining, NodeMode::Draining) if window_s.is_none() => {
                 self.check_spare(&node, &roster).await?;
                 self.fleet.await_reports().await;
                 return self.node_views.get(name).await;
             }
+            (NodeMode::Draining, NodeMode::Draining) => {}
             (_, NodeMode::Draining) => self.check_spare(&node, &roster).await?,
             (_, NodeMode::Removing) => self.check_replaceable(&node, &roster).await?,
             _ => {}
         }
         node.was_drained = (node.mode, mode) == (NodeMode::Draining, NodeMode::Removing);
         node.mode = mode;
-        node.window_ends_ms = Since(0);
+        node.window_ends_ms = window_end(window_s);
+        node.zone.0 = roster.zone_for(Some(&node), node.zone());
         node.needed_by.clear();
         transaction.put(&node);
         self.registrar.commit(transaction).await?;
@@ -348,15 +380,19 @@ impl NodeModes {
             && self.targets.is_served(volume).await)
     }
 
-    /// Three nodes must be left, and as many racks, up to three, unless the node is dead anyway.
+    /// Three nodes must be left, and as many racks or zones, up to three, unless the node is dead anyway.
     async fn check_replaceable(&self, node: &Node, roster: &Roster) -> Result<()> {
         let stays = |other: &&Node| other.name != node.name && other.mode != NodeMode::Removing;
         let others: Vec<_> = roster.nodes_in_use().filter(stays).collect();
-        let staying = others.iter().filter(|other| roster.is_staying(other));
-        let racks: BTreeSet<_> = staying.map(|other| &other.rack).collect();
-        let loses_rack = racks.len() < REPLICAS && !racks.contains(&node.rack);
-        let is_needed =
-            others.len() < REPLICAS || (loses_rack && self.node_views.as_reported(node).up);
+        let staying = || others.iter().filter(|other| roster.is_staying(other));
+        let is_last_in = |level: Level| {
+            let left =
+                BTreeSet::from_iter(staying().filter_map(|it| level.domain(&it.zone.0, &it.rack)));
+            let own = level.domain(&node.zone.0, &node.rack);
+            left.len() < REPLICAS && own.is_some_and(|it| !left.contains(it))
+        };
+        let is_needed = others.len() < REPLICAS
+            || (is_last_in(roster.domains.level()) && self.node_views.as_reported(node).up);
         // An empty node may be where another's replicas are to go.
         let is_leaving = |it: &&Node| it.name == node.name || it.mode == NodeMode::Removing;
         for leaving in roster.nodes.values().filter(is_leaving).filter(|_| is_needed) {

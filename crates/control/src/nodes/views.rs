@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use baton_api::{self as api, NodeMode, Page, Paging, Problem};
+use baton_plan::domains::Level;
 use baton_proto::health::Verdict;
 use baton_proto::limits::REPLICAS;
 use baton_proto::{NodeId, Party};
@@ -118,11 +119,12 @@ impl NodeViews {
     async fn lack_of_places(&self, node: &Node) -> Option<Problem> {
         let places = self.places(node).await?.into_iter();
         let stuck = Vec::from_iter(places.filter(|it| it.1 == Some(false)).map(|it| it.0));
-        let (Node { name, rack, .. }, volumes) = (node, list(&stuck));
+        let (name, volumes) = (&node.name, list(&stuck));
+        let domain = self.fleet.roster().domain_name(node);
         (!stuck.is_empty()).then(|| {
             warning(
                 format!("node {name} can't be removed yet: no other node can take its replicas of {volumes}"),
-                format!("Add a node or free space, in rack {rack} or in one that those volumes don't use. Or end the removal: `baton node undrain {name}`."),
+                format!("Add a node or free space, in {domain} or in one that those volumes don't use. Or end the removal: `baton node undrain {name}`."),
             )
         })
     }
@@ -137,6 +139,7 @@ impl NodeViews {
         api::Node {
             name: node.name.clone(),
             rack: node.rack.clone(),
+            zone: node.zone().map(str::to_owned),
             address: node.address.to_string(),
             shards: node.shard_count,
             retiring_shards: node.retiring,
@@ -173,7 +176,7 @@ impl NodeViews {
     }
 
     fn removal_problems(&self, node: &Node) -> Vec<Problem> {
-        let (Node { name, rack, .. }, mut problems) = (node, Vec::new());
+        let (name, mut problems) = (&node.name, Vec::new());
         let roster = self.fleet.roster();
         if roster.is_staying(node) {
             return problems;
@@ -204,18 +207,26 @@ impl NodeViews {
                 "Start those that are down, or `baton cert revoke` those that are lost.",
             ));
         }
-        let staying = roster.nodes.values().filter(|other| roster.is_staying(other));
-        let racks: BTreeSet<_> = staying.map(|other| &other.rack).collect();
-        let former: BTreeSet<_> = roster.nodes.values().map(|other| &other.rack).collect();
-        if racks.len() < REPLICAS && former.len() >= REPLICAS && !racks.contains(rack) {
-            let left = racks.len();
-            problems.push(warning(
-                format!(
-                    "without node {name} there are only {left} racks, so the loss of one can stop \
-                     volumes and lose acknowledged writes"
-                ),
-                "Add a node in a third rack. The volumes then spread out by themselves.",
-            ));
+        for level in [Level::Rack, Level::Zone] {
+            let domains = |counts: &dyn Fn(&Node) -> bool| {
+                let nodes = roster.nodes.values().filter(|it| counts(it));
+                BTreeSet::from_iter(nodes.filter_map(|it| level.domain(&it.zone.0, &it.rack)))
+            };
+            let (left, former) = (domains(&|it| roster.is_staying(it)), domains(&|_| true));
+            let is_last =
+                level.domain(&node.zone.0, &node.rack).is_some_and(|it| !left.contains(it));
+            if left.len() < REPLICAS && former.len() >= REPLICAS && is_last {
+                let (left, noun) = (left.len(), level.noun());
+                problems.push(warning(
+                    format!(
+                        "without node {name} there are only {left} {noun}s, so the loss of one can \
+                         stop volumes and lose acknowledged writes"
+                    ),
+                    format!(
+                        "Add a node in a third {noun}. The volumes then spread out by themselves."
+                    ),
+                ));
+            }
         }
         problems
     }

@@ -17,7 +17,7 @@ use crate::catalog::rows::{Host, Node, Shard, now_ms};
 use crate::catalog::{Catalog, CatalogError};
 use crate::failure::{Failure, Result, check_name};
 use crate::keys::Keys;
-use crate::members::{Fleet, Links, Registrar};
+use crate::members::{Fleet, Links, Registrar, Roster};
 use crate::part::part;
 use crate::repeat::repeat;
 
@@ -42,6 +42,7 @@ part! {
 pub struct NodeJoins {
     pub identity: Identity,
     pub rack: String,
+    pub zone: Option<String>,
     pub shards: u16,
     pub retiring: u16,
     pub address: SocketAddr,
@@ -68,11 +69,15 @@ impl NodeAdmission {
         Self { applicant, waiting }
     }
 
+    pub fn zone(&self) -> Option<&str> {
+        self.applicant.joins.zone.as_deref()
+    }
+
     pub fn handle_report(&self, shard: ShardId, report: Arc<Report>) {
         let Applicant { admissions, joins } = &*self.applicant;
         let roster = admissions.fleet.roster();
         let known = roster.nodes.get(&shard.node).filter(|_| roster.is_confirmed(shard.node));
-        if known.is_some_and(|node| joins.agrees(node, shard, &report)) {
+        if known.is_some_and(|node| joins.agrees(&roster, node, shard, &report)) {
             self.applicant.accept((shard, report));
         } else {
             // A rebuild that expels a voter needs the survivor's word, and no node is admitted before it.
@@ -112,7 +117,9 @@ impl Applicant {
         let (Admissions { registrar, catalog, .. }, joins) = (&*self.admissions, &self.joins);
         let identity = &joins.identity;
         check_name(&joins.rack)?;
-        if let Some(other) = registrar.refresh().await?.nodes.get(&NodeId::named(&identity.name))
+        joins.zone.as_deref().map_or(Ok(()), check_name)?;
+        let roster = registrar.refresh().await?;
+        if let Some(other) = roster.nodes.get(&NodeId::named(&identity.name))
             && other.name != identity.name
         {
             return Err(Failure::Collision(identity.clone(), other.name.clone()));
@@ -128,7 +135,7 @@ impl Applicant {
         if known.is_none() {
             self.admissions.keys.issuer.enrol(identity).await?;
         }
-        let mut node = joins.row(known.as_ref(), reports);
+        let mut node = joins.row(&roster, known.as_ref(), reports);
         if let Some(expelled) = known.as_ref().filter(|it| it.mode == NodeMode::Removed) {
             let is_empty = |(_, report): &Reported| {
                 report.replicas == 0 && expelled.shards.values().all(|it| it.disk != report.disk)
@@ -160,14 +167,15 @@ impl Applicant {
 }
 
 impl NodeJoins {
-    fn agrees(&self, node: &Node, shard: ShardId, report: &Report) -> bool {
+    fn agrees(&self, roster: &Roster, node: &Node, shard: ShardId, report: &Report) -> bool {
         (&node.name, &node.rack, node.address) == (&self.identity.name, &self.rack, self.address)
+            && node.zone.0 == roster.zone_for(Some(node), self.zone.as_deref())
             && (node.shard_count, node.retiring) == (self.shards, self.retiring)
             && node.shards.get(&shard.index).is_some_and(|known| known.disk == report.disk)
     }
 
     /// The node's row, brought up to date.
-    fn row(&self, known: Option<&Node>, reports: &[Reported]) -> Node {
+    fn row(&self, roster: &Roster, known: Option<&Node>, reports: &[Reported]) -> Node {
         let mut shards = known.map(|node| node.shards.clone()).unwrap_or_default();
         let is_replaced = |(shard, report): &Reported| {
             let disk = shards.get(&shard.index).map(|it| it.disk).unwrap_or_default();
@@ -189,6 +197,7 @@ impl NodeJoins {
         Node {
             name: self.identity.name.clone(),
             rack: self.rack.clone(),
+            zone: Since(roster.zone_for(known, self.zone.as_deref())),
             address: self.address,
             shard_count: self.shards,
             retiring: self.retiring,

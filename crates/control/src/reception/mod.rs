@@ -115,11 +115,17 @@ impl Reception {
         match (member, said) {
             (
                 Party::Shard(shard),
-                AdminMessage::NodeJoins { rack, shards, retiring, address, catalog },
+                AdminMessage::NodeJoins { rack, shards, retiring, address, catalog, zone },
             ) => {
                 self.continuity.hear(&identity.name, catalog);
-                let joins =
-                    NodeJoins { identity: identity.clone(), rack, shards, retiring, address };
+                let (identity, zone) = (identity.clone(), zone.0);
+                // It could not name its zone when it connected, before the cluster was finalised.
+                if zone.is_some()
+                    && machines.nodes.get(&shard.node).is_some_and(|it| it.zone().is_none())
+                {
+                    machines.nodes.remove(&shard.node);
+                }
+                let joins = NodeJoins { identity, rack, zone, shards, retiring, address };
                 let begin = || NodeAdmission::begin(self.admissions.clone(), joins);
                 machines.nodes.entry(shard.node).or_insert_with(begin);
             }

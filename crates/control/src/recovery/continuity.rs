@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use crate::catalog::rows::{Era, Leader, Node, Rebuilt};
 use crate::catalog::{Catalog, CatalogError, Guard};
 use crate::failure::Result;
+use crate::members::roster::{domain_name, domains};
 use crate::members::{Links, Machine, Registrar};
 
 /// How often the nodes are asked while the catalog is unconfirmed.
@@ -258,7 +259,8 @@ impl Continuity {
         };
         let answers = join_all(nodes.iter().map(ask).collect::<Vec<_>>()).await;
         let has_mark = |answer: &Option<Vec<_>>| answer.as_ref().is_some_and(|it| !it.is_empty());
-        let revoked = self.catalog.all::<Identity>("").await?;
+        let revoked = BTreeSet::from_iter(self.catalog.all::<Identity>("").await?);
+        let level = domains(nodes.iter(), &revoked).level();
         let unheard = nodes.iter().zip(&answers).filter(|(node, answer)| {
             !has_mark(answer) && !revoked.contains(&Identity::new(Role::Node, &node.name))
         });
@@ -266,7 +268,8 @@ impl Continuity {
             nodes: nodes.len(),
             answers: answers.iter().flatten().count(),
             marks: answers.iter().filter(|it| has_mark(it)).count(),
-            unheard_racks: BTreeSet::from_iter(unheard.map(|(node, _)| &node.rack)).len(),
+            unheard_domains: BTreeSet::from_iter(unheard.map(|(node, _)| domain_name(level, node)))
+                .len(),
             may_be_restored: self.may_be_restored(),
         };
         Ok((poll, answers.into_iter().flatten().flatten().collect()))

@@ -1,14 +1,15 @@
 //! Has nodes flush the catalog's mark, so that no catalog from before a call can pass for current after it.
 //!
-//! A controller that may be restored waits for all racks but one, and so hears one of a call's two witnesses.
-//! A call fails for want of them only while two racks are up, since calls are needed most when fewer are.
+//! A controller that may be restored waits for all domains but one, and so hears one of a call's two witnesses.
+//! A call fails for want of them only while two domains are up, since calls are needed most when fewer are.
+//! A domain is a zone if volumes are kept in three, and otherwise a rack.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_api::Problem;
-use baton_plan::rebuild::continuity::WITNESS_RACKS;
+use baton_plan::rebuild::continuity::WITNESS_DOMAINS;
 use baton_proto::admin::{CatalogMark, Command};
 use baton_proto::{Party, Version};
 use futures_util::StreamExt;
@@ -24,7 +25,7 @@ use crate::part::part;
 use crate::problems::{critical, list, or_else};
 
 /// One more than is needed, so that a slow disk delays no call.
-const ASKED_AT_FIRST: usize = WITNESS_RACKS + 1;
+const ASKED_AT_FIRST: usize = WITNESS_DOMAINS + 1;
 /// The rest of these are asked if the first are slow.
 const ASKED_MAX: usize = 4 * ASKED_AT_FIRST;
 const SLOW: Duration = Duration::from_millis(250);
@@ -48,7 +49,7 @@ part! {
 #[derive(Clone)]
 struct Candidate {
     name: String,
-    rack: String,
+    domain: String,
     party: Party,
 }
 
@@ -60,20 +61,20 @@ impl Witnesses {
         guard.mark().filter(|_| is_possible && guard.check().is_ok())
     }
 
-    /// Fails unless the call that has just succeeded has its witnesses, or too few racks are up for that.
+    /// Fails unless the call that has just succeeded has its witnesses, or too few domains are up for that.
     pub async fn confirm(&self, before: Option<CatalogMark>, time_left: Duration) -> Result<()> {
-        let mut racks = BTreeSet::new();
+        let mut domains = BTreeSet::new();
         let flush = async {
             // It may repeat a call that another controller has committed, and not had flushed.
             if before.is_some() && before == self.mark() {
                 drop(or_else(self.catalog.transaction().commit(), || Ok(())).await);
             }
-            self.send(&mut racks).await
+            self.send(&mut domains).await
         };
         let limit = if self.can_confirm() { time_left } else { time_left.min(PATIENCE) };
         let mut missed = Vec::new();
         if timeout(limit, flush).await != Ok(true) && self.can_confirm() {
-            let others = self.candidates().into_iter().filter(|it| !racks.contains(&it.rack));
+            let others = self.candidates().into_iter().filter(|it| !domains.contains(&it.domain));
             missed.extend(BTreeSet::from_iter(others.map(|it| it.name)));
         }
         self.missed.lock().clone_from(&missed);
@@ -103,48 +104,48 @@ impl Witnesses {
     }
 
     fn can_confirm(&self) -> bool {
-        racks_of(&self.candidates()) >= WITNESS_RACKS
+        domains_of(&self.candidates()) >= WITNESS_DOMAINS
     }
 
     /// Covers all that this controller has committed so far. Calls that come together share one flush.
-    /// It collects the racks that have flushed, and says whether they are enough, or as many as are up.
-    async fn send(&self, racks: &mut BTreeSet<String>) -> bool {
+    /// It collects the domains that have flushed, and says whether they are enough, or as many as are up.
+    async fn send(&self, domains: &mut BTreeSet<String>) -> bool {
         let Some(due) = self.mark() else { return true };
         let mut last_flushed = self.last_flushed.lock().await;
         if last_flushed.is_some_and(|it| it.run == due.run && it.commits >= due.commits) {
             return true;
         }
         let (mark, candidates) = (self.mark().unwrap_or(due), self.candidates());
-        let needed = WITNESS_RACKS.min(racks_of(&candidates));
+        let needed = WITNESS_DOMAINS.min(domains_of(&candidates));
         let ask = async |(rank, node): (usize, Candidate)| {
             if rank >= ASKED_AT_FIRST {
                 sleep(SLOW).await;
             }
             let answer = self.links.command(node.party, Command::FlushCatalogMark(mark));
-            self.links.while_responsive(node.party, answer).await??.ok().map(|_| node.rack)
+            self.links.while_responsive(node.party, answer).await??.ok().map(|_| node.domain)
         };
         let mut answers = FuturesUnordered::from_iter(candidates.into_iter().enumerate().map(ask));
-        while racks.len() < needed
+        while domains.len() < needed
             && let Some(answer) = answers.next().await
         {
-            racks.extend(answer);
+            domains.extend(answer);
         }
-        if racks.len() >= needed || !self.can_confirm() {
+        if domains.len() >= needed || !self.can_confirm() {
             *last_flushed = Some(mark);
         }
-        racks.len() >= needed
+        domains.len() >= needed
     }
 
-    /// Nodes that are up: one of each rack, then a second of each, and so on.
+    /// Nodes that are up: one of each domain, then a second of each, and so on.
     fn candidates(&self) -> Vec<Candidate> {
         let (roster, linked) = (self.fleet.roster(), self.links.nodes());
         let mut nodes = Vec::from_iter(roster.nodes_in_use().filter(|it| !roster.is_revoked(it)));
         nodes.retain(|it| linked.get(&it.id()).is_some_and(|&it| self.links.is_responsive(it)));
         nodes.shuffle(&mut rand::rng());
         let mut seen = BTreeMap::<_, usize>::new();
-        let ranked = nodes
-            .into_iter()
-            .map(|it| (*seen.entry(&it.rack).and_modify(|n| *n += 1).or_default(), it));
+        let ranked = nodes.into_iter().map(|it| {
+            (*seen.entry(roster.domain_name(it)).and_modify(|n| *n += 1).or_default(), it)
+        });
         let mut ranked = Vec::from_iter(ranked);
         ranked.sort_by_key(|(rank, _)| *rank);
         ranked
@@ -152,13 +153,13 @@ impl Witnesses {
             .take(ASKED_MAX)
             .map(|(_, it)| Candidate {
                 name: it.name.clone(),
-                rack: it.rack.clone(),
+                domain: roster.domain_name(it),
                 party: linked[&it.id()],
             })
             .collect()
     }
 }
 
-fn racks_of(candidates: &[Candidate]) -> usize {
-    BTreeSet::from_iter(candidates.iter().map(|it| &it.rack)).len()
+fn domains_of(candidates: &[Candidate]) -> usize {
+    BTreeSet::from_iter(candidates.iter().map(|it| &it.domain)).len()
 }

@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use baton_api::ZoneCapacity;
 use baton_api::{Capacity, NodeCapacity, NodeMode, Outlook, RackCapacity, Repairability, SpaceUse};
+use baton_plan::domains::Domains;
 use baton_plan::room::loss::{self, Holdings, Loss};
-use baton_proto::RackId;
+use baton_proto::admin::Zone;
 use baton_proto::limits::BLOCK_BYTES;
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
@@ -61,11 +63,19 @@ impl Room {
                 image: image.map(|it| *images.entry(it).or_insert(next)),
             }
         };
-        let racks = self.racks(self.catalog.all_as("", measure).await?).await?;
-        Ok(Capacity { total: racks.iter().map(|it| it.space).sum(), racks, unmeasured_volumes })
+        let (racks, zones) = self.domains(self.catalog.all_as("", measure).await?).await?;
+        Ok(Capacity {
+            total: racks.iter().map(|it| it.space).sum(),
+            racks,
+            zones,
+            unmeasured_volumes,
+        })
     }
 
-    async fn racks(&self, volumes: Vec<loss::Volume>) -> Result<Vec<RackCapacity>> {
+    async fn domains(
+        &self,
+        volumes: Vec<loss::Volume>,
+    ) -> Result<(Vec<RackCapacity>, Vec<ZoneCapacity>)> {
         let roster = self.fleet.roster();
         let surveyed = |node: &Node| {
             let works = |shard| {
@@ -75,33 +85,35 @@ impl Room {
             // One that is down for maintenance is expected back.
             let is_there = node.mode == NodeMode::Draining || node.running_shards().all(works);
             let planned = loss::Node {
-                rack: RackId::named(&node.rack),
                 shards: node.cores(),
                 account: self.account(node.id()).unwrap_or_default(),
-                is_staying: roster.is_staying(node),
+                is_staying: roster.is_staying(node) && node.zone.0 != Zone::Missing,
                 is_down: !is_there || roster.is_revoked(node),
             };
             (node.clone(), planned)
         };
         let nodes = roster.nodes_in_use().map(surveyed).collect();
-        let racks = tokio::task::spawn_blocking(move || by_rack(nodes, &volumes));
-        racks.await.map_err(|_| Failure::TimedOut)
+        let domains = roster.domains.clone();
+        let report = tokio::task::spawn_blocking(move || by_domain(nodes, domains, &volumes));
+        report.await.map_err(|_| Failure::TimedOut)
     }
 
     /// Keeps the leader's gauges up to date.
     pub async fn watch_capacity(self: &Arc<Self>, metrics: &Metrics) {
-        let set = |racks: &[RackCapacity]| {
-            let of_racks = racks.iter().map(|it| it.if_lost.room_needed_bytes);
+        let set = |racks: &[RackCapacity], zones: &[ZoneCapacity]| {
+            let of_racks =
+                racks.iter().map(|it| it.if_lost).chain(zones.iter().map(|it| it.if_lost));
+            let of_racks = of_racks.map(|it| it.room_needed_bytes);
             let of_nodes =
                 racks.iter().flat_map(|it| &it.nodes).map(|it| it.if_lost.room_needed_bytes);
             metrics.node_loss_room_needed_bytes.set(of_nodes.max().unwrap_or(0) as i64);
             metrics.rack_loss_room_needed_bytes.set(of_racks.max().unwrap_or(0) as i64);
         };
-        let _step_down = scopeguard::guard((), |()| set(&[]));
+        let _step_down = scopeguard::guard((), |()| set(&[], &[]));
         loop {
             sleep(GAUGE_INTERVAL).await;
             if let Ok(capacity) = self.capacity().await {
-                set(&capacity.racks);
+                set(&capacity.racks, &capacity.zones);
                 let targets = self.fleet.sightings().into_iter().map(|(_, it)| it.report.targets);
                 sleep(REST_PER_VOLUME * targets.fold(0, u32::saturating_add)).await;
             }
@@ -109,10 +121,15 @@ impl Room {
     }
 }
 
-fn by_rack(mut nodes: Vec<(Node, loss::Node)>, volumes: &[loss::Volume]) -> Vec<RackCapacity> {
+fn by_domain(
+    mut nodes: Vec<(Node, loss::Node)>,
+    domains: Domains,
+    volumes: &[loss::Volume],
+) -> (Vec<RackCapacity>, Vec<ZoneCapacity>) {
     nodes.sort_by(|a, b| a.0.name.cmp(&b.0.name));
-    let holdings = Holdings::new(nodes.iter().map(|(node, it)| (node.id(), *it)), volumes);
+    let holdings = Holdings::new(nodes.iter().map(|(node, it)| (node.id(), *it)), domains, volumes);
     let mut racks = BTreeMap::<_, (BTreeSet<_>, Vec<_>)>::new();
+    let mut zones = BTreeMap::<_, (BTreeSet<_>, Vec<_>)>::new();
     for (node, loss::Node { account, .. }) in nodes {
         let id = node.id();
         let space = SpaceUse {
@@ -124,17 +141,28 @@ fn by_rack(mut nodes: Vec<(Node, loss::Node)>, volumes: &[loss::Volume]) -> Vec<
             free_for_copies_bytes: holdings.free_bytes(id),
         };
         let if_lost = repairability(holdings.loss_of(&[id].into()));
-        let (ids, shown) = racks.entry(node.rack).or_default();
+        let zone = node.zone().map(str::to_owned);
+        if let Some((ids, spaces)) = zone.clone().map(|it| zones.entry(it).or_default()) {
+            ids.insert(id);
+            spaces.push(space);
+        }
+        let (ids, shown) = racks.entry((zone, node.rack)).or_default();
         ids.insert(id);
         shown.push(NodeCapacity { name: node.name, space, if_lost });
     }
-    let rack = |(name, (ids, nodes)): (_, (_, Vec<NodeCapacity>))| RackCapacity {
+    let rack = |((zone, name), (ids, nodes)): (_, (_, Vec<NodeCapacity>))| RackCapacity {
         name,
+        zone,
         space: nodes.iter().map(|it| it.space).sum(),
         if_lost: repairability(holdings.loss_of(&ids)),
         nodes,
     };
-    racks.into_iter().map(rack).collect()
+    let zone = |(name, (ids, spaces)): (_, (_, Vec<SpaceUse>))| ZoneCapacity {
+        name,
+        space: spaces.into_iter().sum(),
+        if_lost: repairability(holdings.loss_of(&ids)),
+    };
+    (racks.into_iter().map(rack).collect(), zones.into_iter().map(zone).collect())
 }
 
 fn repairability(loss: Loss) -> Repairability {
@@ -147,5 +175,6 @@ fn repairability(loss: Loss) -> Repairability {
         copied_bytes: loss.copied_bytes,
         room_needed_bytes: loss.lacked_bytes,
         unrepaired_volumes: loss.waiting + loss.unplaceable,
+        stopped_volumes: loss.stopped,
     }
 }

@@ -5,6 +5,7 @@ pub mod gauges;
 pub mod holdups;
 pub mod nodes;
 pub mod volumes;
+pub mod zones;
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use futures_util::future::join_all;
 use self::holdups::Holdups;
 use self::nodes::NodeProblems;
 use self::volumes::VolumeProblems;
+use self::zones::ZoneReport;
 use crate::attachments::holds::MigrationHolds;
 use crate::attachments::migrations::Migrations;
 use crate::backups::schedules::Schedules;
@@ -53,6 +55,7 @@ part! {
         doubts: Arc<Doubts>,
         holdups: Arc<Holdups>,
         node_problems: Arc<NodeProblems>,
+        zone_report: Arc<ZoneReport>,
         schedules: Arc<Schedules>,
         witnesses: Arc<Witnesses>,
     }
@@ -67,7 +70,7 @@ impl Status {
         let reports = self.fleet.reports();
         let service = reports.service(self.unheld.list());
         let mut nodes: Vec<_> = roster.nodes.values().collect();
-        nodes.sort_by_key(|node| (&node.rack, &node.name));
+        nodes.sort_by_key(|node| (node.zone(), &node.rack, &node.name));
         let shown = nodes.iter().map(|&node| {
             or_else(self.node_views.show(node.clone()), || self.node_views.as_reported(node))
         });
@@ -100,7 +103,8 @@ impl Status {
             async {
                 let racks = or_else(self.volume_problems.of_changed_racks(), || None);
                 let last_copies = self.volume_problems.of_last_copies(&reports);
-                tokio::join!(last_copies, racks, self.node_views.rebuilds_of_absentees())
+                let rebuilds = self.node_views.rebuilds_of_absentees();
+                tokio::join!(last_copies, racks, rebuilds, self.zone_report.get())
             },
         );
         let (((stranded, remedies), degraded), unavailable, unreadable, set_aside, waits) = volumes;
@@ -120,6 +124,7 @@ impl Status {
             snapshots: service.snapshots,
             filling: service.filling,
             nodes,
+            zones: risks.3,
             degraded,
             stranded,
             unavailable,
@@ -147,6 +152,7 @@ impl Status {
             problems.extend(self.volume_problems.list(&status, &reports, &service.unavailable));
             problems.extend(remedies);
             problems.extend(risks.0.into_iter().chain(risks.1));
+            problems.extend(self.zone_report.problems(status.zones.as_ref()));
             problems.extend(waits.problem());
             problems.extend(self.node_problems.list(&status, &risks.2));
             problems.extend(self.control_problems(&absent_hosts));
@@ -176,7 +182,7 @@ impl Status {
             Err(_) if self.continuity.may_be_restored() => Some(warning(
                 "the controller has rebooted or been upgraded, and too few nodes have confirmed that \
                  its catalog is current, so calls are held".into(),
-                "Start the nodes: it needs most of them, and all but one rack. If they are gone, and the \
+                "Start the nodes: it needs most of them, and all but one rack or zone. If they are gone, and the \
                  controller was not restored from a backup, run `baton catalog trust`, which needs one \
                  node. If it was, run `baton catalog rebuild --force`.",
             )),

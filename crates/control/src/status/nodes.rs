@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use baton_api::{self as api, DriveState, NodeMode, Problem};
+use baton_api::{self as api, Domain, DriveState, NodeMode, Problem};
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::Space;
 use baton_proto::{Identity, NodeId, Party, Role};
 
 use crate::Upkeep;
 use crate::catalog::rows::Node;
-use crate::members::{Fleet, Links, Versions, WriteOffs};
+use crate::members::{Fleet, Links, Roster, Versions, WriteOffs};
 use crate::nodes::views::Rebuild;
 use crate::part::part;
 use crate::problems::{STUCK_FLUSH_US, critical, list, warning};
@@ -61,9 +61,9 @@ impl NodeProblems {
                 let row = roster.nodes.get(&baton_proto::NodeId::named(name));
                 let advice = match row.filter(|it| it.window_left_s() > 0) {
                     Some(it) => format!(
-                        "Its window ends in {} s. After its maintenance: `baton rack undrain {}`.",
+                        "Its window ends in {} s. After its maintenance: `baton {}`.",
                         it.window_left_s(),
-                        it.rack
+                        undrain_command(it, &roster)
                     ),
                     None => format!("After its maintenance: `baton node undrain {name}`."),
                 };
@@ -126,9 +126,9 @@ impl NodeProblems {
         let obstacle = match rebuild {
             Rebuild::Whole | Rebuild::Partial => None,
             Rebuild::NoPlace => Some(format!(
-                "No other node can take its replicas: add a node or make room, in rack {} or in one \
+                "No other node can take its replicas: add a node or make room, in {} or in one \
                  that its volumes don't use.",
-                node.rack
+                self.fleet.roster().domain_name(node)
             )),
             Rebuild::Held => {
                 Some("A replica can be rebuilt only while its volume has a majority, and the catalog is in use.".into())
@@ -187,6 +187,18 @@ impl NodeProblems {
         };
         warning(format!("node {name} in rack {} {state} for {away_s} s", node.rack), advice)
     }
+}
+
+/// For the widest domain of the node's that is drained whole.
+fn undrain_command(node: &Node, roster: &Roster) -> String {
+    let whole = [Domain::Zone, Domain::Rack].into_iter().find_map(|kind| {
+        let name = kind.of(node.zone(), &node.rack)?;
+        let mut nodes =
+            roster.nodes_in_use().filter(|it| kind.of(it.zone(), &it.rack) == Some(name));
+        nodes.all(|it| it.mode == NodeMode::Draining).then_some((kind.noun(), name))
+    });
+    let (noun, name) = whole.unwrap_or(("node", &node.name));
+    format!("{noun} undrain {name}")
 }
 
 fn drive_problem(node: &str, drive: &api::Drive) -> Option<Problem> {

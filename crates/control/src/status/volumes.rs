@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use baton_api::{self as api, Problem, Severity};
+use baton_plan::domains::Level;
 use baton_proto::admin::Report;
 use baton_proto::limits::{EXTENT_BYTES, REPLICAS};
 use futures_util::future::join_all;
@@ -73,7 +74,7 @@ impl VolumeProblems {
             let remedy = "Bring their nodes back, with the disks that they had: a machine that was replaced can \
                  join again. If two or more of a volume's three disks are gone or written off, \
                  `baton volume salvage` makes a new one from the best copy that is left, which may lack acknowledged \
-                 writes, and needs a second node in another rack.";
+                 writes, and needs a second node in another rack or zone.";
             let advice = match self.count_held_up(reports) {
                 0 => remedy.into(),
                 held_up if held_up >= count => {
@@ -183,6 +184,10 @@ impl VolumeProblems {
     pub async fn of_changed_racks(&self) -> Option<Problem> {
         let (roster, volumes) =
             (self.fleet.roster(), self.catalog.page::<Volume>("", None, LISTED_MAX).await.ok()?);
+        if roster.domains.level() == Level::Zone {
+            // They are among those that are not in three zones.
+            return None;
+        }
         let is_crowded = |volume: &Volume| {
             let (then, now) =
                 (volume.placement.racks, volume.placement.shards.map(|it| roster.rack(it)));

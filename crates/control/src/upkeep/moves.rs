@@ -208,7 +208,7 @@ fn explain(cause: Cause) -> &'static str {
         Cause::Full => "was running out of room",
         Cause::Removed => "is being removed, or has fewer cores",
         Cause::Filling => "was filling far sooner than others",
-        Cause::Crowded => "shared its rack with another replica",
+        Cause::Crowded => "shared its rack or zone with another replica",
         Cause::Hot => "or the target's node was far busier than others",
         Cause::Uneven => "was fuller than others",
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use baton_api::{self as api, Change};
 use baton_plan::cluster::SLOT_BYTES;
 use baton_plan::room::footprint_bytes;
-use baton_proto::{Placement, Record, ShardId};
+use baton_proto::{Record, ShardId};
 use futures_util::future::{OptionFuture, join};
 
 use crate::attachments::exports::Exports;
@@ -57,16 +57,16 @@ impl Gatherings {
             return Err(stays("it is being moved, filled or repaired"));
         }
         let shards = self.fleet.placer().place_beside(&wanted, &[]);
-        let shards = shards.ok_or_else(|| stays("one of those nodes is down, drained or full"))?;
+        let shards = shards.ok_or_else(|| stays("one of those nodes is down, drained or full, or shares a rack or zone with another"))?;
         self.stakes.check_staying(&mut transaction, &new).await?;
 
         let (roster, version) = (self.fleet.roster(), volume.placement.version + 1);
-        let placement = Placement { version, shards, racks: shards.map(|it| roster.rack(it)) };
+        let from = Vec::from_iter(old.into_iter().filter(|it| !shards.contains(it)));
+        let placement = roster.domains.placement(version, shards, &from);
         record_placement(&mut transaction, &mut volume, placement.clone());
         let reason = format!("it was to be beside {}", other.name);
         let moved = event(Change::Replica, Some(&roster.node_name(first)), version, reason);
         transaction.put(&Happening::new(id, version, moved));
-        let from = old.into_iter().filter(|it| !shards.contains(it)).collect();
         transaction.put(&Move { id, name: name.to_owned(), from, to: new });
         transaction.commit().await?;
         let tell = volume.attachment.as_deref().map(|name| self.exports.update(name));

@@ -163,7 +163,7 @@ impl VolumeViews {
 
     /// Why the volume can't get a third copy, and the remedy. `None` if it has one, or will.
     pub fn remedy(&self, description: &Description) -> Option<String> {
-        let Stranded { shard, is_full, taken_racks } =
+        let Stranded { shard, is_full, taken_domains, level } =
             self.fleet.recent_cluster(self.upkeep.policy()).stranded(description)?;
         let roster = self.fleet.roster();
         let node = roster.node_name(shard);
@@ -172,10 +172,11 @@ impl VolumeViews {
             false if roster.is_expelled(shard.node) => ("gone for good", "Add"),
             false => ("away", "Bring it back, or add"),
         };
-        let place = match taken_racks.as_slice() {
-            [] => String::new(),
-            [rack] => format!(" outside rack {rack}"),
-            racks => format!(" outside racks {}", racks.join(" and ")),
+        let (noun, taken) = (level.noun(), taken_domains.join(" and "));
+        let place = match taken_domains.len() {
+            0 => String::new(),
+            1 => format!(" outside {noun} {taken}"),
+            _ => format!(" outside {noun}s {taken}"),
         };
         Some(format!(
             "{node} is {state}, and no other node can take its replica. \

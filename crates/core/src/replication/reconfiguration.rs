@@ -3,7 +3,7 @@
 //! This is where P1's failure domains are kept. There are never more than three voters on either
 //! side of a change, and a learner never becomes a voter beside another in its failure domain: it
 //! takes that one's place instead, by joint consensus. So every quorum spans two nodes, and two
-//! racks if the volume is placed in three, and the loss of any one domain leaves a quorum.
+//! racks or zones if the volume is placed in three, and the loss of any one domain leaves a quorum.
 //! With a voter demoted for being away, the two that are left are still in two domains.
 //!
 //! The placement says where the votes end up, which a rebuild may take hours to reach. Meanwhile a vote

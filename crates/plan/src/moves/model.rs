@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_proto::admin::{Activity, Busy};
+use baton_proto::admin::{Activity, Busy, Zone};
 use baton_proto::{Condition, Description, DiskId, Member, MemberRole, NodeId, Placement, RackId};
 use baton_proto::{ReplicaId, ShardId, State, Time, VolumeId};
 
@@ -23,6 +23,7 @@ pub const POLICY: Policy = Policy {
 const COPY_RATE: u64 = 20;
 
 pub struct Node {
+    pub zone: Zone,
     pub rack: u64,
     pub shards: u16,
     /// The last so many of them.
@@ -98,6 +99,7 @@ impl Model {
     pub fn add_node(&mut self, id: u64, rack: u64) {
         let mode = Mode::Active;
         let node = Node {
+            zone: Zone::None,
             rack,
             shards: 1,
             retiring: 0,
@@ -123,7 +125,7 @@ impl Model {
 
     pub fn add(&mut self, shards: [ShardId; 3], bytes: u64) -> usize {
         let racks = shards.map(|shard| self.rack(shard));
-        let placement = Placement { version: 0, shards, racks };
+        let placement = Placement::new(0, shards, racks);
         self.volumes.push(Volume {
             bytes,
             heard: placement.clone(),
@@ -249,7 +251,7 @@ impl Model {
                 }
             };
             let (rack, shards) = (format!("r{}", node.rack), (0..node.shards).map(shard).collect());
-            NodeState { id: NodeId(id), rack, mode: node.mode, shards }
+            NodeState { id: NodeId(id), zone: node.zone.clone(), rack, mode: node.mode, shards }
         };
         let nodes = self.nodes.iter().map(node).collect();
         Cluster::new(POLICY, nodes, self.now - self.unsettled, self.now.0)
@@ -284,6 +286,7 @@ impl Model {
                 let staying = self.nodes.values().filter(|node| node.mode != Mode::Removing);
                 let racks = staying.map(|node| node.rack).collect::<BTreeSet<_>>().len();
                 assert!(racks < 3 || !placement.is_in_three_racks() || new.is_in_three_racks());
+                self.check_zones(at, &new);
                 let Volume { members, learners, .. } = &self.volumes[at];
                 let gives_way =
                     cause == Cause::Starved && members.contains_key(&to) && !learners.contains(&to);
@@ -308,6 +311,33 @@ impl Model {
                 self.transfers.push((at, to));
             }
         }
+    }
+
+    /// How many zones the shards are in.
+    pub fn zones(&self, shards: impl IntoIterator<Item = ShardId>) -> usize {
+        let zone = |shard: ShardId| self.nodes[&shard.node.0].zone.name();
+        BTreeSet::from_iter(shards.into_iter().filter_map(zone)).len()
+    }
+
+    /// While the cluster has three zones, no volume leaves one, and its target can tell each member's.
+    fn check_zones(&self, at: usize, new: &Placement) {
+        let staying = || self.nodes.iter().filter(|(_, node)| node.mode != Mode::Removing);
+        if staying().any(|(_, node)| node.zone == Zone::None)
+            || self.zones(staying().map(|(&id, _)| shard(id))) < 3
+        {
+            return assert!(new.zones.is_none());
+        }
+        let Volume { placement, members, .. } = &self.volumes[at];
+        let is_spread = self.zones(new.shards) == 3;
+        assert!(is_spread || self.zones(placement.shards) < 3, "a volume has left a zone");
+        let is_known = |it: &ShardId| {
+            new.zones.0.as_ref().is_some_and(|zones| zones.contains_key(&it.node))
+                || self.zones([*it]) == 0
+        };
+        assert!(!is_spread || members.keys().all(is_known), "a member's zone is unknown");
+        assert!(
+            new.shards.iter().all(|&it| placement.shards.contains(&it) || self.zones([it]) == 1)
+        );
     }
 
     /// A step for load's sake goes to a healthy node, and undoes none of the last half hour.

@@ -79,8 +79,11 @@ fn a_volume_is_not_sent_where_it_does_not_fit_and_does_not_hide_those_that_do() 
     model.set_up(0, false);
     model.run(100);
     assert!(model.is_whole(small) && model.started.len() == 1);
-    let taken_racks = vec!["r1".into(), "r2".into()];
-    assert_eq!(model.stranded(0), Some(Stranded { shard: shard(0), is_full: false, taken_racks }));
+    let (taken_domains, level) = (vec!["r1".into(), "r2".into()], crate::domains::Level::Rack);
+    assert_eq!(
+        model.stranded(0),
+        Some(Stranded { shard: shard(0), is_full: false, taken_domains, level })
+    );
     assert_eq!(model.stranded(small), None);
 }
 
@@ -234,7 +237,13 @@ fn a_round_among_a_thousand_nodes_reads_few_pages_and_each_shard_has_its_turn() 
         let load = Load { room: Account::new(1000, 0), ..Load::default() };
         let away = id.is_multiple_of(3).then_some(POLICY.grace);
         let shards = vec![ShardState { load, away, ..ShardState::default() }; 8];
-        NodeState { id: NodeId(id), rack: format!("r{}", id % 3), mode: Mode::Active, shards }
+        NodeState {
+            id: NodeId(id),
+            zone: Default::default(),
+            rack: format!("r{}", id % 3),
+            mode: Mode::Active,
+            shards,
+        }
     };
     let (mut planner, mut read) = (Planner::new(POLICY), BTreeSet::new());
     let lost = 333 * 8_usize;
@@ -261,7 +270,7 @@ fn troubled_fleet(seed: u64) -> Model {
     for (&id, node) in &mut model.nodes {
         (node.shards, node.capacity) =
             (1 << random.random_range(0..3), 800 * random.random_range(1..4));
-        sites.push(Site { node: NodeId(id), rack: node.rack.to_string(), shards: node.shards });
+        sites.push(Site { node: NodeId(id), domain: node.rack.to_string(), shards: node.shards });
     }
     let mut placer = Placer::new(&sites, seed);
     for (shard, _) in model.cluster().shards() {
@@ -337,7 +346,8 @@ fn one_seed_gives_one_history() {
 #[test]
 fn a_move_is_finished_only_once_the_new_copies_are_whole_or_the_old_are_written_off() {
     use baton_proto::{DiskId, State};
-    let state = State::new(1, FIRST_THREE.map(|it| (shard(it), RackId(it), DiskId(it))));
+    let state =
+        State::new(1, FIRST_THREE.map(|it| (shard(it), baton_proto::RackId(it), DiskId(it))));
     let replicas = state.members.iter().map(|member| (*member, Condition::Current)).collect();
     let mut volume = Description {
         state,

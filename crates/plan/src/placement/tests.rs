@@ -15,7 +15,7 @@ const IDLE: Load = Load {
 
 /// Node `n` is in rack `n % racks`.
 fn cluster(nodes: u64, racks: u64, shards: u16) -> Placer {
-    let site = |n| Site { node: NodeId(n), rack: format!("r{}", n % racks), shards };
+    let site = |n| Site { node: NodeId(n), domain: format!("r{}", n % racks), shards };
     let mut placer = Placer::new(&(0..nodes).map(site).collect::<Vec<_>>(), 7);
     for node in 0..nodes {
         (0..shards).for_each(|index| placer.set_load(ShardId { node: NodeId(node), index }, IDLE));
@@ -169,7 +169,7 @@ fn one_seed_gives_one_placement() {
 /// H82.
 #[test]
 fn no_replica_is_placed_on_a_node_that_is_down_while_any_other_would_do() {
-    let sites = [0, 1, 2, 3, 4].map(|n| Site { node: NodeId(n), rack: n.to_string(), shards: 1 });
+    let sites = [0, 1, 2, 3, 4].map(|n| Site { node: NodeId(n), domain: n.to_string(), shards: 1 });
     for down in (0..5).flat_map(|a| (0..a).map(move |b| [NodeId(a), NodeId(b)])) {
         let mut placer = Placer::new(&sites, 0);
         for &Site { node, .. } in &sites {

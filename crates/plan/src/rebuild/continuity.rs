@@ -10,8 +10,8 @@ use std::time::Duration;
 use baton_proto::admin::CatalogMark;
 use baton_proto::limits::{GATEWAY_SILENCE, REPLICAS};
 
-/// A call is answered once nodes in so many racks have flushed the catalog's mark. A volume's majority has as many.
-pub const WITNESS_RACKS: usize = 2;
+/// A call is answered once nodes in so many racks, or zones if it goes by those, have flushed the catalog's mark. A volume's majority has as many.
+pub const WITNESS_DOMAINS: usize = 2;
 /// How long members are given to find a controller that has just started.
 pub const GATHERING_TIME: Duration = GATEWAY_SILENCE.saturating_mul(2);
 
@@ -33,8 +33,8 @@ pub struct Poll {
     pub answers: usize,
     /// Those of the answers that had a mark.
     pub marks: usize,
-    /// The racks that have a node which has shown no mark, and is not revoked.
-    pub unheard_racks: usize,
+    /// The racks or zones that have a node which has shown no mark, and is not revoked.
+    pub unheard_domains: usize,
     /// The controller's machine has rebooted, so its own mark may have gone back with the catalog.
     pub may_be_restored: bool,
 }
@@ -49,7 +49,7 @@ impl Poll {
         let are_enough = 2 * self.marks > self.nodes
             || (waited >= GATHERING_TIME && (self.answers > too_few || had_no_volumes));
         let may_miss_a_call =
-            self.may_be_restored && !had_no_volumes && self.unheard_racks >= WITNESS_RACKS;
+            self.may_be_restored && !had_no_volumes && self.unheard_domains >= WITNESS_DOMAINS;
         self.answers >= self.nodes || (are_enough && !may_miss_a_call)
     }
 }

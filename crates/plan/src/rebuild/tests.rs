@@ -260,9 +260,9 @@ fn a_controller_that_may_be_restored_hears_a_witness_of_every_call() {
                 .len()
         };
         for heard in 0..=all {
-            let (answers, unheard_racks) = (heard.count_ones() as usize, racks(all & !heard));
+            let (answers, unheard_domains) = (heard.count_ones() as usize, racks(all & !heard));
             let poll =
-                Poll { nodes, answers, marks: answers, unheard_racks, may_be_restored: true };
+                Poll { nodes, answers, marks: answers, unheard_domains, may_be_restored: true };
             let is_safe = (0..=all).filter(|it| racks(*it) >= 2).all(|it| it & heard != 0);
             let is_wanted = is_safe && 2 * answers > nodes;
             assert_eq!(poll.confirms(GATHERING_TIME), is_wanted, "{layout:?}, {heard:b}");

@@ -193,7 +193,7 @@ fn two_replicas_stand_in_together_though_one_has_hundreds_of_damaged_extents() {
 
 #[test]
 fn an_unfilled_clone_stands_in_only_while_its_origin_is_whole_without_the_node() {
-    let placement = Placement { version: 0, shards: [1, 2, 3].map(shard), racks: [RackId(0); 3] };
+    let placement = Placement::new(0, [1, 2, 3].map(shard), [RackId(0); 3]);
     let source = Some((VolumeId(7), placement));
     let origin = Origin { source, snapshot: SnapshotId(1), index: 20, version: 1 };
     let clone =

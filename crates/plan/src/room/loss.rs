@@ -4,16 +4,16 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_proto::limits::REPLICAS;
-use baton_proto::{Base, BaseId, NodeId, RackId, ShardId};
+use baton_proto::{Base, BaseId, NodeId, ShardId};
 
 use super::{Account, Forecast, Need, Size};
+use crate::domains::Domains;
 
 #[derive(Clone, Copy)]
 pub struct Node {
-    pub rack: RackId,
     pub shards: u16,
     pub account: Account,
-    /// It is neither being removed nor revoked.
+    /// It is neither being removed nor revoked, and does not lack a zone.
     pub is_staying: bool,
     /// It counts as lost, beside whichever nodes are asked about.
     pub is_down: bool,
@@ -39,6 +39,7 @@ pub struct Volume {
 /// Which volumes each node holds.
 pub struct Holdings<'a> {
     nodes: BTreeMap<NodeId, (Node, Vec<&'a Volume>)>,
+    domains: Domains,
     /// Each is taken to be as large as its smallest clone.
     image_bytes: BTreeMap<usize, u64>,
     bases: BTreeSet<(NodeId, BaseId)>,
@@ -47,15 +48,21 @@ pub struct Holdings<'a> {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Loss {
     pub copied_bytes: u64,
-    /// Volumes that no room would mend: they lose their majority, or no node is in a rack that they may use.
+    /// Volumes that no room would mend: they lose their majority, or no node is in a domain that they may use.
     pub unplaceable: u64,
+    /// Those of them that lose their majority.
+    pub stopped: u64,
     /// Volumes that would wait for room.
     pub waiting: u64,
     pub lacked_bytes: u64,
 }
 
 impl<'a> Holdings<'a> {
-    pub fn new(nodes: impl IntoIterator<Item = (NodeId, Node)>, volumes: &'a [Volume]) -> Self {
+    pub fn new(
+        nodes: impl IntoIterator<Item = (NodeId, Node)>,
+        domains: Domains,
+        volumes: &'a [Volume],
+    ) -> Self {
         let mut nodes = BTreeMap::from_iter(nodes.into_iter().map(|(id, it)| (id, (it, vec![]))));
         let (mut image_bytes, mut bases) = (BTreeMap::new(), BTreeSet::new());
         for volume in volumes {
@@ -68,7 +75,7 @@ impl<'a> Holdings<'a> {
                 *least = volume.footprint_bytes.min(*least);
             }
         }
-        Self { nodes, image_bytes, bases }
+        Self { nodes, domains, image_bytes, bases }
     }
 
     pub fn provisioned_bytes(&self, node: NodeId) -> u64 {
@@ -94,7 +101,8 @@ impl<'a> Holdings<'a> {
 
     pub fn loss_of(&self, lost: &BTreeSet<NodeId>) -> Loss {
         let (forecast, mut loss) = (self.forecast_without(lost), Loss::default());
-        let takers = forecast.accounts.iter().map(|(id, ..)| usize::from(self.nodes[id].0.shards));
+        let takers =
+            forecast.accounts.iter().map(|(at, _)| usize::from(self.nodes[&at.node].0.shards));
         let shards_left: usize = takers.sum();
         let (mut needs, mut clones) = (Vec::new(), BTreeMap::<_, usize>::new());
         let down = self.nodes.iter().filter(|(_, (it, _))| it.is_down).map(|(&id, _)| id);
@@ -108,7 +116,9 @@ impl<'a> Holdings<'a> {
                 let is_asked_about = shards.iter().any(|it| lost.contains(&it.node));
                 let mut gone = shards.into_iter().filter(|it| absent.contains(&it.node));
                 let Some(from) = gone.next().filter(|it| it.node == node) else { continue };
-                if gone.next().is_some() || !forecast.has_place(&Need { from, shards, size }) {
+                let stops = gone.next().is_some();
+                if stops || !forecast.has_place(&Need { from, shards, size }) {
+                    loss.stopped += u64::from(is_asked_about && stops);
                     loss.unplaceable += u64::from(is_asked_about);
                     continue;
                 }
@@ -135,30 +145,35 @@ impl<'a> Holdings<'a> {
     }
 
     fn forecast_without(&self, lost: &BTreeSet<NodeId>) -> Forecast {
-        let nodes = || self.nodes.iter().map(|(&id, (node, _))| (id, node));
-        let takers = nodes().filter(|(id, node)| node.takes_replicas() && !lost.contains(id));
-        let staying = nodes().filter(|(_, node)| node.is_staying);
-        let racks = BTreeSet::from_iter(staying.map(|(_, node)| node.rack)).len();
-        Forecast::new(
-            takers.map(|(id, node)| (id, node.rack, node.account)).collect(),
-            nodes().filter(|_| racks >= REPLICAS).map(|(id, node)| (id, node.rack)).collect(),
-            self.bases.clone(),
-        )
+        let takers =
+            self.nodes.iter().filter(|(id, (node, _))| node.takes_replicas() && !lost.contains(id));
+        let accounts = takers.map(|(&id, (node, _))| (id, node.account));
+        Forecast::new(accounts, self.domains.clone(), self.bases.clone())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use baton_proto::admin::Zone;
+
     use super::*;
+
+    /// The nodes go round the racks.
+    fn in_racks(
+        racks: u64,
+        nodes: impl Iterator<Item = (NodeId, Node)>,
+        volumes: &[Volume],
+    ) -> Holdings<'_> {
+        let nodes = Vec::from_iter(nodes.map(|(id, it)| (id, it, (id.0 % racks).to_string())));
+        let places = nodes.iter().map(|(id, it, rack)| (*id, &Zone::None, &**rack, it.is_staying));
+        Holdings::new(nodes.iter().map(|it| (it.0, it.1)), Domains::new(places), volumes)
+    }
 
     /// Nodes 0 and 3 share a rack, and each node may fill to 870.
     fn nodes(used: [u64; 4]) -> impl Iterator<Item = (NodeId, Node)> {
         (0..).zip(used).map(|(id, used)| {
             let account = Account::new(1000, used);
-            (
-                NodeId(id),
-                Node { rack: RackId(id % 3), shards: 1, account, is_staying: true, is_down: false },
-            )
+            (NodeId(id), Node { shards: 1, account, is_staying: true, is_down: false })
         })
     }
 
@@ -170,7 +185,7 @@ mod tests {
     }
 
     fn loss(used: [u64; 4], volumes: &[Volume], lost: &[u64]) -> Loss {
-        Holdings::new(nodes(used), volumes).loss_of(&lost.iter().copied().map(NodeId).collect())
+        in_racks(3, nodes(used), volumes).loss_of(&lost.iter().copied().map(NodeId).collect())
     }
 
     #[test]
@@ -180,10 +195,10 @@ mod tests {
         assert_eq!(loss([300, 300, 300, 570], &volumes, &[0]), fits);
         let short = Loss { waiting: 1, lacked_bytes: 30, ..fits };
         assert_eq!(loss([300, 300, 300, 600], &volumes, &[0]), short);
-        for lost in [&[1][..], &[0, 3], &[0, 1]] {
+        for (lost, stopped) in [(&[1][..], 0), (&[0, 3], 0), (&[0, 1], 3)] {
             assert_eq!(
                 loss([300, 300, 300, 0], &volumes, lost),
-                Loss { unplaceable: 3, ..Loss::default() }
+                Loss { unplaceable: 3, stopped, ..Loss::default() }
             );
         }
     }
@@ -191,10 +206,10 @@ mod tests {
     /// Each node has a rack of its own, and the last has room for 170.
     fn beside_a_dead_node(volumes: &[Volume]) -> Holdings<'_> {
         let node = |(id, used)| {
-            let (rack, account) = (RackId(id), Account::new(1000, used));
-            (NodeId(id), Node { rack, shards: 1, account, is_staying: true, is_down: id == 2 })
+            let account = Account::new(1000, used);
+            (NodeId(id), Node { shards: 1, account, is_staying: true, is_down: id == 2 })
         };
-        Holdings::new((0..).zip([870, 870, 870, 870, 700]).map(node), volumes)
+        in_racks(5, (0..).zip([870, 870, 870, 870, 700]).map(node), volumes)
     }
 
     /// W328.
@@ -205,7 +220,7 @@ mod tests {
         assert_eq!(holdings.loss_of(&[NodeId(0)].into()).unplaceable, 1);
         assert_eq!(holdings.loss_of(&[NodeId(2)].into()).unplaceable, 0);
         let nodes = nodes([0; 4]).map(|(id, it)| (id, Node { is_down: id.0 == 2, ..it }));
-        let holdings = Holdings::new(nodes, &volumes);
+        let holdings = in_racks(3, nodes, &volumes);
         assert_eq!([1, 2].map(|it| holdings.free_bytes(NodeId(it))), [870, 0]);
         assert_eq!(holdings.loss_of(&[NodeId(3)].into()), Loss::default());
     }
@@ -224,20 +239,17 @@ mod tests {
     fn a_rack_whose_nodes_are_all_leaving_keeps_no_replicas_apart() {
         let volumes = volumes(1, 100, None);
         let nodes = nodes([0; 4]).map(|(id, it)| (id, Node { is_staying: id.0 != 2, ..it }));
-        let loss = Holdings::new(nodes, &volumes).loss_of(&[NodeId(1)].into());
+        let loss = in_racks(3, nodes, &volumes).loss_of(&[NodeId(1)].into());
         assert_eq!(loss, Loss { copied_bytes: 100, ..Loss::default() });
     }
 
     #[test]
     fn an_image_is_counted_once_for_each_shard_only_if_its_clones_share_it() {
         let clones = volumes(8, 100, Some(0));
-        assert_eq!(Holdings::new(nodes([100; 4]), &clones).shared_bytes(NodeId(0)), 700);
+        assert_eq!(in_racks(3, nodes([100; 4]), &clones).shared_bytes(NodeId(0)), 700);
         assert_eq!(loss([100, 100, 100, 0], &clones, &[0]).copied_bytes, 300);
         assert_eq!(loss([800, 800, 800, 0], &clones, &[0]).copied_bytes, 800);
-        assert_eq!(
-            Holdings::new(nodes([100; 4]), &volumes(8, 100, None)).shared_bytes(NodeId(0)),
-            0
-        );
+        assert_eq!(in_racks(3, nodes([100; 4]), &volumes(8, 100, None)).shared_bytes(NodeId(0)), 0);
     }
 
     #[test]
@@ -258,19 +270,9 @@ mod tests {
         let volumes = Vec::from_iter((0..40_000).map(volume));
         for (percent, fits) in [(77, true), (79, false)] {
             let account = Account::new(120_000 * 100 / percent, 120_000);
-            let node = |id| {
-                (
-                    NodeId(id),
-                    Node {
-                        rack: RackId(id % 10),
-                        shards: 1,
-                        account,
-                        is_staying: true,
-                        is_down: false,
-                    },
-                )
-            };
-            let holdings = Holdings::new((0..100).map(node), &volumes);
+            let node =
+                |id| (NodeId(id), Node { shards: 1, account, is_staying: true, is_down: false });
+            let holdings = in_racks(10, (0..100).map(node), &volumes);
             assert!((0..100).all(|id| holdings.loss_of(&[NodeId(id)].into()).waiting == 0));
             for rack in 0..10 {
                 let lost = (rack..100).step_by(10).map(NodeId).collect();

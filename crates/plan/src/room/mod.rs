@@ -12,9 +12,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_proto::admin::Report;
 use baton_proto::limits::REPLICAS;
 use baton_proto::room::{HEADROOM_PERCENT, reservable};
-use baton_proto::{Base, BaseId, Description, NodeId, RackId, ShardId};
+use baton_proto::{Base, BaseId, Description, NodeId, ShardId};
 
 pub(crate) use self::queue::{Queue, Urgency};
+use crate::domains::{Domains, Location};
 
 /// A node's room, or one shard's part of that. The parts add up to the whole.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -150,11 +151,10 @@ pub struct Need {
 /// The accounts of the nodes that take replicas, in which copies can be booked ahead of time.
 #[derive(Clone, Debug, Default)]
 pub struct Forecast {
-    accounts: Vec<(NodeId, RackId, Account)>,
+    accounts: Vec<(Location, Account)>,
     /// The same, the roomiest first, so that a booking need not look at every node.
     by_room: BTreeSet<Rank>,
-    /// Every node's, unless there are too few racks to keep replicas apart.
-    racks: BTreeMap<NodeId, RackId>,
+    domains: Domains,
     /// Those that some shard of each node has. A clone that moves to the node goes to that shard.
     bases: BTreeSet<(NodeId, BaseId)>,
 }
@@ -175,23 +175,25 @@ pub struct Shortfall<T> {
 
 impl Forecast {
     pub(crate) fn new(
-        accounts: Vec<(NodeId, RackId, Account)>,
-        racks: BTreeMap<NodeId, RackId>,
+        accounts: impl Iterator<Item = (NodeId, Account)>,
+        domains: Domains,
         bases: BTreeSet<(NodeId, BaseId)>,
     ) -> Self {
-        let by_room = accounts.iter().enumerate().map(|(at, it)| rank(at, &it.2, 0)).collect();
-        Self { accounts, by_room, racks, bases }
+        let locate = |(node, account)| Some((domains.location(node)?, account));
+        let accounts = Vec::from_iter(accounts.filter_map(locate));
+        let by_room = accounts.iter().enumerate().map(|(at, it)| rank(at, &it.1, 0)).collect();
+        Self { accounts, by_room, domains, bases }
     }
 
     /// What would be left waiting, if these copies were made in turn. One that no amount of room
-    /// would help, for want of a node in another rack, is left out.
+    /// would help, for want of a node in another failure domain, is left out.
     pub fn shortfall<T>(mut self, needs: impl IntoIterator<Item = (T, Need)>) -> Shortfall<T> {
         let unmet: Vec<_> = needs.into_iter().filter(|it| self.book(&it.1).is_none()).collect();
         let (mut waiting, mut lacked_bytes) = (Vec::new(), BTreeMap::new());
         for (name, need) in unmet {
             if let Some(at) = self.roomiest(&need) {
                 let node = self.charge(at, &need);
-                lacked_bytes.insert(node, self.accounts[at].2.lacked_bytes());
+                lacked_bytes.insert(node, self.accounts[at].1.lacked_bytes());
                 waiting.push(name);
             }
         }
@@ -202,15 +204,16 @@ impl Forecast {
     fn book(&mut self, need: &Need) -> Option<(NodeId, u64)> {
         let at = self.roomiest(need)?;
         let bytes = self.cost(at, need);
-        (bytes <= self.accounts[at].2.free_bytes()).then(|| (self.charge(at, need), bytes))
+        (bytes <= self.accounts[at].1.free_bytes()).then(|| (self.charge(at, need), bytes))
     }
 
     fn cost(&self, at: usize, need: &Need) -> u64 {
-        need.size.beside(|base| self.bases.contains(&(self.accounts[at].0, base)))
+        need.size.beside(|base| self.bases.contains(&(self.accounts[at].0.node, base)))
     }
 
     fn charge(&mut self, at: usize, need: &Need) -> NodeId {
-        let (bytes, (node, _, account)) = (self.cost(at, need), &mut self.accounts[at]);
+        let (bytes, (Location { node, .. }, account)) =
+            (self.cost(at, need), &mut self.accounts[at]);
         if bytes > 0 {
             self.by_room.remove(&rank(at, account, 0));
             *account = account.reserving(bytes);
@@ -225,11 +228,11 @@ impl Forecast {
         let (is_apart, least_cost) = (self.apart_from_kept(need), need.size.beside(|_| true));
         let mut best = None;
         for &(.., at) in &self.by_room {
-            let (node, rack, account) = &self.accounts[at];
+            let (location, account) = &self.accounts[at];
             if best.is_some_and(|best| best < rank(at, account, least_cost)) {
                 break;
             }
-            if is_apart(*node, *rack) {
+            if is_apart(*location) {
                 best = best.into_iter().chain([rank(at, account, self.cost(at, need))]).min();
             }
         }
@@ -238,20 +241,19 @@ impl Forecast {
 
     fn has_place(&self, need: &Need) -> bool {
         let is_apart = self.apart_from_kept(need);
-        self.accounts.iter().any(|&(node, rack, _)| is_apart(node, rack))
+        self.accounts.iter().any(|&(location, _)| is_apart(location))
     }
 
-    fn apart_from_kept(&self, need: &Need) -> impl Fn(NodeId, RackId) -> bool + use<> {
-        let place = |it: ShardId| (it.node, self.racks.get(&it.node).copied());
-        let kept = need.shards.map(|shard| (shard != need.from).then(|| place(shard)));
-        move |node, rack| {
-            kept.iter().flatten().all(|&(other, its_rack)| other != node && its_rack != Some(rack))
-        }
+    fn apart_from_kept(&self, need: &Need) -> impl Fn(Location) -> bool + use<> {
+        let level = self.domains.least_level(&need.shards);
+        let kept = need.shards.map(|it| self.domains.location(it.node).filter(|_| it != need.from));
+        move |location| kept.iter().flatten().all(|&other| !level.joins(location, other))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use baton_proto::admin::Zone;
     use baton_proto::{AsOf, VolumeId};
     use rand::{RngExt, SeedableRng};
     use rand_pcg::Pcg64Mcg;
@@ -267,11 +269,10 @@ mod tests {
     fn a_copy_is_booked_where_a_look_at_every_node_would_put_it() {
         for seed in 0..200 {
             let mut random = Pcg64Mcg::seed_from_u64(seed);
-            let rack = |node: u64| RackId(node % 4);
-            let account =
-                |it| (NodeId(it), rack(it), Account::new(100, random.random_range(0..99)));
-            let racks = (0..12).map(|it| (NodeId(it), rack(it))).collect();
-            let mut forecast = Forecast::new((0..12).map(account).collect(), racks, [].into());
+            let account = |it| (NodeId(it), Account::new(100, random.random_range(0..99)));
+            let racks = (0..12).map(NodeId).zip(["a", "b", "c", "d"].into_iter().cycle());
+            let domains = Domains::new(racks.map(|(node, rack)| (node, &Zone::None, rack, true)));
+            let mut forecast = Forecast::new((0..12).map(account), domains, [].into());
             for _ in 0..100 {
                 let shards = [(); REPLICAS]
                     .map(|()| ShardId { node: NodeId(random.random_range(0..12)), index: 0 });
@@ -279,9 +280,8 @@ mod tests {
                 let size = Size { bytes: random.random_range(0..25), base };
                 let need = Need { from: shards[0], shards, size };
                 let is_apart = forecast.apart_from_kept(&need);
-                let apart =
-                    forecast.accounts.iter().enumerate().filter(|(_, it)| is_apart(it.0, it.1));
-                let best = apart.map(|(at, it)| rank(at, &it.2, forecast.cost(at, &need))).min();
+                let apart = forecast.accounts.iter().enumerate().filter(|(_, it)| is_apart(it.0));
+                let best = apart.map(|(at, it)| rank(at, &it.1, forecast.cost(at, &need))).min();
                 let (.., at) = best.expect("two racks are left");
                 assert_eq!(forecast.roomiest(&need), Some(at), "seed {seed}");
                 forecast.charge(at, &need);

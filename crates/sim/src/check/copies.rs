@@ -1,5 +1,5 @@
 //! P1: where a write's flushed copies are when it is acknowledged, and whether a volume could lose
-//! any one node or rack at each step of a move.
+//! any one node, rack or zone at each step of a move.
 //!
 //! It goes by what the stores have flushed and applied, and by where the shards really are. It asks
 //! no target, and shares no code with the replicas' rules.
@@ -39,9 +39,17 @@ struct Step {
     sides: [Vec<Pid>; 2],
     /// The last entry that had been applied.
     entry: Stamp,
-    /// The voters have been in three racks, and every placement since was in three.
-    is_spread: bool,
+    /// The widest kind of domain that the voters have been in three of, as has every placement since.
+    spread: Kind,
     placement_version: u64,
+}
+
+/// A kind of failure domain. Where there are no zones, each rack counts as one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Node,
+    Rack,
+    Zone,
 }
 
 impl Copies {
@@ -68,10 +76,13 @@ impl Copies {
         let sides = [side(Member::is_old_voter), side(Member::is_new_voter)];
         let placed = state.placement.shards.map(|shard| layout.pid_of(shard));
         let before = self.step(volume, index);
-        let are_spread = sides.iter().all(|side| self.racks(side) == REPLICAS);
+        let is_spread = |&kind: &Kind| {
+            let are_spread = sides.iter().all(|side| self.count(kind, side) == REPLICAS);
+            self.count(kind, &placed) == REPLICAS
+                && (are_spread || before.is_some_and(|it| it.spread >= kind))
+        };
         let step = Step {
-            is_spread: self.racks(&placed) == REPLICAS
-                && (are_spread || before.is_some_and(|it| it.is_spread)),
+            spread: [Kind::Zone, Kind::Rack].into_iter().find(is_spread).unwrap_or(Kind::Node),
             placement_version: state.placement.version,
             entry: state.applied,
             sides,
@@ -84,19 +95,19 @@ impl Copies {
         let step =
             self.step(volume, entry.index).expect("a volume is founded before it is written");
         let copies = self.flushed.get(&(volume, entry)).map_or(&[][..], Vec::as_slice);
-        let racks = if step.is_spread { 2 } else { 1 };
         require!(
             Durable,
-            self.nodes(copies) >= 2 && self.racks(copies) >= racks,
+            self.count(step.spread, copies) >= 2,
             "{entry:?} of {volume} was acknowledged with copies on {copies:?} alone, in {step:?}"
         );
         Ok(())
     }
 
-    /// Whether the volume has come to this placement, and must survive the loss of any rack.
+    /// Whether the volume has come to this placement, and must survive the loss of any zone, or rack if there are none.
     pub fn is_spread(&self, volume: VolumeId, placement_version: u64) -> bool {
-        self.step(volume, Index::MAX)
-            .is_some_and(|step| step.is_spread && step.placement_version == placement_version)
+        self.step(volume, Index::MAX).is_some_and(|step| {
+            step.spread == Kind::Zone && step.placement_version == placement_version
+        })
     }
 
     /// Judges every step that a volume took. It may drop a voter and be left with fewer than three
@@ -109,12 +120,12 @@ impl Copies {
             for (index, step) in steps {
                 let failure = format_args!("at {index}, {volume} can't spare a node or rack");
                 for side in step.sides.iter().filter(|side| side.len() >= REPLICAS) {
-                    let is_safe = self.can_spare_any_one(side, step.is_spread);
+                    let is_safe = self.can_spare_any_one(side, step.spread);
                     require!(SpareDomain, is_safe, "{failure}: {step:?}");
                 }
                 let voters = &step.sides[1];
                 let mut dropped = before.iter().filter(|voter| !voters.contains(voter));
-                let domains = if step.is_spread { self.racks(voters) } else { self.nodes(voters) };
+                let domains = self.count(step.spread, voters);
                 let causes = self.causes.get(&(*volume, step.entry));
                 let is_excused = dropped.all(|voter| {
                     causes.is_some_and(|it| {
@@ -132,10 +143,8 @@ impl Copies {
         Ok(())
     }
 
-    fn can_spare_any_one(&self, voters: &[Pid], counts_racks: bool) -> bool {
-        let layout = self.layout;
-        let domain =
-            |shard| if counts_racks { layout.rack_of(shard) } else { layout.machine_of(shard) };
+    fn can_spare_any_one(&self, voters: &[Pid], kind: Kind) -> bool {
+        let domain = |shard| self.domain(kind, shard);
         voters.iter().all(|&lost| {
             2 * voters.iter().filter(|&&it| domain(it) != domain(lost)).count() > voters.len()
         })
@@ -145,11 +154,15 @@ impl Copies {
         Some(self.steps.get(&volume)?.range(..=index).next_back()?.1)
     }
 
-    fn nodes(&self, shards: &[Pid]) -> usize {
-        BTreeSet::from_iter(shards.iter().map(|&it| self.layout.machine_of(it))).len()
+    fn count(&self, kind: Kind, shards: &[Pid]) -> usize {
+        BTreeSet::from_iter(shards.iter().map(|&it| self.domain(kind, it))).len()
     }
 
-    fn racks(&self, shards: &[Pid]) -> usize {
-        BTreeSet::from_iter(shards.iter().map(|&it| self.layout.rack_of(it))).len()
+    fn domain(&self, kind: Kind, shard: Pid) -> usize {
+        match kind {
+            Kind::Node => self.layout.machine_of(shard),
+            Kind::Rack => self.layout.rack_of(shard),
+            Kind::Zone => self.layout.domain_of(shard),
+        }
     }
 }

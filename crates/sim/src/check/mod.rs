@@ -18,9 +18,9 @@ pub use wiretap::{Wiretap, is_promise};
 /// P1 to P8 are as in `docs/PROMISES.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
-    /// P1: an acknowledged write is flushed on two nodes, and in two racks.
+    /// P1: an acknowledged write is flushed on two nodes, and in two racks or zones.
     Durable,
-    /// P1: no step of a move leaves a volume that the loss of one node or rack would stop.
+    /// P1: no step of a move leaves a volume that the loss of one node, rack or zone would stop.
     SpareDomain,
     /// P1 and P3. A guest can't tell a lost write from a stale read.
     FreshReads,

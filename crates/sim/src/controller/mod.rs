@@ -55,8 +55,8 @@ pub struct Desk {
 }
 
 impl Desk {
-    fn placement(&self, version: u64, shards: [ShardId; REPLICAS]) -> Placement {
-        Placement { version, shards, racks: shards.map(|shard| self.layout.rack_id(shard)) }
+    fn first_placement(&self, shards: [ShardId; REPLICAS]) -> Placement {
+        Placement::new(0, shards, shards.map(|shard| self.layout.rack_id(shard)))
     }
 }
 
@@ -106,7 +106,7 @@ impl Controller {
         shards: [ShardId; REPLICAS],
         source: Option<Source>,
     ) {
-        let placement = self.desk.borrow().placement(0, shards);
+        let placement = self.desk.borrow().first_placement(shards);
         let volume = Volume {
             size_blocks,
             wanted_blocks: size_blocks,
@@ -144,15 +144,15 @@ impl Controller {
     }
 
     pub fn place(&mut self, id: VolumeId, shards: [ShardId; REPLICAS]) {
-        let placement =
-            self.desk.borrow().placement(self.catalog().volumes[&id].placement.version + 1, shards);
+        let domains = self.desk.borrow().layout.domains();
         self.desk.borrow_mut().catalog.volumes.entry(id).and_modify(|volume| {
             let (moving, left) = (volume.moving.get_or_insert_default(), volume.placement.shards);
             moving.from.extend(left);
             moving.from.retain(|shard| !shards.contains(shard));
             moving.to.retain(|shard| shards.contains(shard));
             moving.to.extend(shards.iter().filter(|shard| !left.contains(shard)));
-            volume.placement = placement;
+            volume.placement =
+                domains.placement(volume.placement.version + 1, shards, &moving.from);
         });
         self.run(|script| script.place(id));
     }

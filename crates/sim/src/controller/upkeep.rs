@@ -11,7 +11,7 @@ use baton_plan::placement::Load;
 use baton_plan::room::Account;
 use baton_proto::admin::{Command, Report};
 use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
-use baton_proto::{Answer, NodeId, Op, Party, ShardId, Time, VolumeId};
+use baton_proto::{Answer, NodeId, Op, Party, Placement, ShardId, Time, VolumeId};
 
 use super::Desk;
 use super::calls::{Call, Response};
@@ -45,6 +45,8 @@ pub struct Overview {
     reports: BTreeMap<ShardId, (Report, Time, bool)>,
     /// The racks with a node that is to stay, as the planner last saw them.
     racks: usize,
+    /// Likewise.
+    zones: usize,
     /// The volumes to look at.
     due: BTreeSet<VolumeId>,
 }
@@ -64,6 +66,7 @@ impl Overview {
             unsettled_at: now,
             reports: BTreeMap::new(),
             racks: 0,
+            zones: 0,
             due: BTreeSet::new(),
         }
     }
@@ -116,6 +119,7 @@ impl Desk {
             let (id, shards) = (NodeId(node as u64), layout.siblings(node));
             NodeState {
                 id,
+                zone: layout.zone(node),
                 rack: layout.rack_name(node),
                 mode: if catalog.removing == Some(id) { Mode::Removing } else { Mode::Active },
                 shards: shards
@@ -125,6 +129,7 @@ impl Desk {
         };
         let nodes: Vec<_> = (0..layout.nodes).map(state).collect();
         let staying = nodes.iter().filter(|node| node.mode == Mode::Active);
+        overview.zones = BTreeSet::from_iter(staying.clone().filter_map(|it| it.zone.name())).len();
         overview.racks = BTreeSet::from_iter(staying.map(|node| &node.rack)).len();
         Cluster::new(upkeep.policy, nodes, *now - overview.unsettled_at, dice.entropy())
     }
@@ -193,7 +198,13 @@ impl Script {
         if read() != Some(before) {
             return Ok(());
         }
-        let was_spread = placement.is_in_three_racks();
+        let layout = self.0.borrow().layout;
+        let is_in_three_zones = |it: &Placement| {
+            BTreeSet::from(it.shards.map(|it| layout.domain_of(layout.pid_of(it)))).len()
+                == REPLICAS
+        };
+        let (was_spread, was_zoned) =
+            (placement.is_in_three_racks(), is_in_three_zones(&placement));
         match decision {
             Decision::Wait => {}
             Decision::Transfer { to } => {
@@ -202,8 +213,10 @@ impl Script {
             Decision::Resend => self.send_placement(id, placement).await,
             Decision::Start { placement, next, cause, .. } => {
                 let must_spread = was_spread && self.overview().racks >= REPLICAS;
-                let is_safe =
-                    placement.is_well_formed() && (placement.is_in_three_racks() || !must_spread);
+                let must_zone = was_zoned && self.overview().zones >= REPLICAS;
+                let is_safe = placement.is_well_formed()
+                    && (placement.is_in_three_racks() || !must_spread)
+                    && (is_in_three_zones(&placement) || !must_zone);
                 require!(SpareDomain, is_safe, "{cause:?} has led to {placement:?} for {id}");
                 self.catalog().causes.push(cause);
                 self.catalog().volumes.entry(id).and_modify(|volume| {

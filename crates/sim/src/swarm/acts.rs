@@ -148,14 +148,14 @@ impl Swarm {
             Act::Stall => world.inflict(Fault::Stall(node), span),
             Act::Blackhole => world.inflict(Fault::Blackhole { from, to }, span),
             Act::RackOff => {
-                for node in layout.rack(node) {
+                for node in layout.domain(node) {
                     if world.may_crash(node) {
                         world.inflict(Fault::PowerOff(node), span);
                     }
                 }
             }
             Act::RackCut => {
-                let rack = layout.rack(node);
+                let rack = layout.domain(node);
                 let rest: Vec<_> = everyone.into_iter().filter(|it| !rack.contains(it)).collect();
                 world.partition(&rack, &rest, span);
             }
@@ -235,7 +235,8 @@ impl Swarm {
         placed.rotate_left(dice.index(REPLICAS));
         let [from, stay @ ..] = placed;
         let is_free = |&node: &Pid| stay.iter().all(|&it| layout.machine_of(it) != node);
-        let near = layout.rack(from).into_iter().filter(is_free).flat_map(|it| layout.siblings(it));
+        let near =
+            layout.domain(from).into_iter().filter(is_free).flat_map(|it| layout.siblings(it));
         if let Some(to) = dice.choose(near.filter(|&to| to != from)) {
             world.place(volume, [to, stay[0], stay[1]]);
         }

@@ -101,6 +101,8 @@ pub enum Clusters {
     Calm,
     /// Any, whose agents also hand over to new processes.
     HandingOver,
+    /// Any acts, in clusters with zones above their racks. Some volumes begin in fewer than three.
+    Zoned,
 }
 
 pub fn run(seed: u64, trace: Trace) -> Verdict<Tally> {
@@ -145,10 +147,12 @@ struct Swarm {
 impl Swarm {
     fn new(clusters: Clusters, seed: u64, trace: Trace) -> Verdict<Self> {
         let handovers = (clusters == Clusters::HandingOver).then(|| Dice::new(!seed));
-        let clusters = if handovers.is_some() { Clusters::Any } else { clusters };
+        let is_zoned = clusters == Clusters::Zoned;
+        let clusters = if handovers.is_some() || is_zoned { Clusters::Any } else { clusters };
         let (mut dice, is_flat) = (Dice::new(seed), clusters == Clusters::Flat);
-        let layout = choose_layout(&mut dice, is_flat);
-        let (Layout { nodes, shards, racks }, hosts) = (layout, dice.pick(&[2, 2, 3]));
+        let layout =
+            if is_zoned { choose_zones(&mut dice) } else { choose_layout(&mut dice, is_flat) };
+        let (Layout { nodes, shards, racks, zones }, hosts) = (layout, dice.pick(&[2, 2, 3]));
         let disks: &[usize] = dice.pick(&[&[1][..], &[1], &[2], &[3], &[1, 1], &[2, 1], &[2, 2]]);
         let mut placer = (!is_flat && dice.percent(40)).then(|| placer(layout, dice.entropy()));
         let mut place = |_| match &mut placer {
@@ -170,13 +174,13 @@ impl Swarm {
         let load = choose_load(&mut dice);
         let size_blocks = if acts.contains(&Act::Grow) { EXTENT_BLOCKS - 2 } else { VOLUME_BLOCKS };
         let lasting_percent = match clusters {
-            Clusters::Any | Clusters::HandingOver => 25,
+            Clusters::Any | Clusters::HandingOver | Clusters::Zoned => 25,
             Clusters::Calm => 100,
             Clusters::WithoutSnapshots | Clusters::Flat => 0,
         };
         let drive_acts = DriveActs::new(seed, is_flat);
         let drives = drive_acts.drives;
-        let shape = Shape { nodes, shards, racks, drives, hosts, memory, size_blocks, vms };
+        let shape = Shape { nodes, shards, racks, zones, drives, hosts, memory, size_blocks, vms };
         let tiny = baton_store::Config::tiny();
         let store = baton_store::Config { log_stay_bytes: 2 * tiny.slab_bytes, ..tiny };
         let mut world = World::with_store(dice.fork(), &shape, &store, trace)?;
@@ -338,16 +342,22 @@ impl Swarm {
 fn choose_layout(dice: &mut Dice, is_flat: bool) -> Layout {
     if is_flat {
         let nodes = dice.pick(&[3, 3, 4, 4, 5]);
-        return Layout { nodes, shards: 1, racks: nodes };
+        return Layout { nodes, shards: 1, racks: nodes, zones: 0 };
     }
     let nodes = dice.pick(&[3, 3, 4, 4, 4, 5, 6]);
     let racks = dice.pick(&[1, 2, 3, 3, 3, 3, 4]).min(nodes);
-    Layout { nodes, shards: dice.pick(&[1, 2, 2, 3]), racks }
+    Layout { nodes, shards: dice.pick(&[1, 2, 2, 3]), racks, zones: 0 }
+}
+
+fn choose_zones(dice: &mut Dice) -> Layout {
+    let (nodes, racks, zones) = dice.pick(&[(4, 4, 3), (5, 5, 3), (6, 6, 3), (6, 5, 3), (6, 6, 4)]);
+    Layout { nodes, shards: dice.pick(&[1, 1, 2]), racks, zones }
 }
 
 fn placer(layout: Layout, seed: u64) -> Placer {
     let (shards, id) = (layout.shards as u16, |pid| layout.shard_of(pid));
-    let site = |node| Site { node: id(node).node, rack: layout.rack_name(node), shards };
+    let site =
+        |node| Site { node: id(node).node, domain: layout.domain_of(node).to_string(), shards };
     let mut placer = Placer::new(&Vec::from_iter((0..layout.nodes).map(site)), seed);
     let load = placement::Load { up: true, room: Account::new(1 << 30, 0), ..Default::default() };
     layout.shard_pids().for_each(|pid| placer.set_load(id(pid), load));
@@ -367,13 +377,15 @@ fn choose_upkeep(dice: &mut Dice) -> Upkeep {
 }
 
 /// Three shards on three nodes, which is all that replicas may count on. More often than not they
-/// are in as many racks as can be.
+/// are in as many racks or zones as can be.
 fn any_placement(dice: &mut Dice, layout: Layout) -> [Pid; REPLICAS] {
-    let spreads = layout.racks < layout.nodes && layout.racks >= REPLICAS && dice.percent(70);
+    let spreads = (layout.racks < layout.nodes || layout.zones > 0)
+        && layout.racks >= REPLICAS
+        && dice.percent(70);
     let mut left: Vec<Pid> = (0..layout.nodes).collect();
     std::array::from_fn(|_| {
         let node = left.swap_remove(dice.index(left.len()));
-        left.retain(|&other| !spreads || layout.rack_of(other) != layout.rack_of(node));
+        left.retain(|&other| !spreads || layout.domain_of(other) != layout.domain_of(node));
         if layout.shards == 1 { node } else { dice.pick(&Vec::from_iter(layout.siblings(node))) }
     })
 }

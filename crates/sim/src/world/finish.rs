@@ -101,7 +101,7 @@ impl World {
     }
 
     /// Heals all but one node, which is switched off, and demands progress of the rest. Its whole
-    /// rack goes, if every volume is in three. That is promised only if each volume has been
+    /// rack or zone goes, if every volume is in three. That is promised only if each volume has been
     /// created, and no disk has lost anything. A disk that is `filled` beforehand may have writes
     /// parked, and then refused.
     ///
@@ -117,7 +117,7 @@ impl World {
         if let Some(filled) = filled {
             self.fill_up(filled)?;
         }
-        let lost = if self.are_volumes_spread() { self.layout.rack(node) } else { vec![node] };
+        let lost = if self.are_volumes_spread() { self.layout.domain(node) } else { vec![node] };
         lost.iter().for_each(|&node| self.inflict(Fault::PowerOff(node), 6 * PROGRESS));
         let has_node = |volume, nodes: &[Pid]| {
             self.placement(volume).iter().any(|&it| nodes.contains(&self.layout.machine_of(it)))

@@ -30,6 +30,7 @@ pub struct Shape {
     /// Of each node.
     pub shards: usize,
     pub racks: usize,
+    pub zones: usize,
     pub drives: Drives,
     pub hosts: usize,
     pub memory: Memory,
@@ -197,7 +198,7 @@ impl World {
         self.wake_all();
     }
 
-    /// Whether every volume must survive the loss of any one rack.
+    /// Whether every volume must survive the loss of any one zone, or rack if there are none.
     pub fn are_volumes_spread(&self) -> bool {
         self.volumes().into_iter().all(|it| self.copies.is_spread(it, self.placement_version(it)))
     }

@@ -41,6 +41,11 @@ fn a_paused_rack_is_failed_over_without_the_control_plane() {
 }
 
 #[test]
+fn a_lost_zone_stops_no_volume() {
+    survives("zone-lost", 1..=2);
+}
+
+#[test]
 fn nothing_is_lost_with_a_node_that_never_returns() {
     survives("killed-for-good", 1..=1);
 }

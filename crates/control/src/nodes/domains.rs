@@ -1,26 +1,23 @@
-//! Draining a whole rack, and asking whether some nodes can be stopped together.
+//! Draining a whole rack or zone, and asking whether some nodes can be stopped together.
 //!
 //! Both go a node at a time, since one call may be too short to ask all of a rack's volumes.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use baton_api::{CanStop, NodeMode, Rack, RackDrain, StoppedWith};
+use baton_api::{CanStop, Domain, NodeMode, Rack, RackDrain, StoppedWith};
 use baton_proto::Since;
 
 use crate::catalog::Catalog;
-use crate::catalog::rows::{Node, RosterVersion, now_ms};
+use crate::catalog::rows::{Node, RosterVersion};
 use crate::failure::{Failure, Result, check_name, known};
 use crate::members::{Fleet, Registrar};
-use crate::nodes::modes::NodeModes;
+use crate::nodes::modes::{NodeModes, check_window, window_end};
 use crate::nodes::views::NodeViews;
 use crate::part::part;
 
-/// Volumes have only two replicas for as long as a window lasts.
-const WINDOW_S_MAX: u64 = 24 * 3600;
-
 part! {
-    pub struct Racks {
+    pub struct DomainDrains {
         catalog: Catalog,
         fleet: Arc<Fleet>,
         registrar: Arc<Registrar>,
@@ -29,7 +26,7 @@ part! {
     }
 }
 
-impl Racks {
+impl DomainDrains {
     pub async fn can_stop(&self, name: &str, others: &StoppedWith) -> Result<CanStop> {
         let node: Node = self.catalog.known("node", name).await?;
         let (roster, mut together) = (self.registrar.refresh().await?, BTreeSet::new());
@@ -50,11 +47,14 @@ impl Racks {
         Ok(CanStop { can_stop: reason.is_none(), reason })
     }
 
-    pub async fn drain(&self, rack: &str, RackDrain { window_s }: RackDrain) -> Result<Rack> {
-        if window_s > Some(WINDOW_S_MAX) {
-            return Err(Failure::Malformed(format!("a window is at most {WINDOW_S_MAX} s")));
-        }
-        let mut nodes = self.nodes_in(rack).await?;
+    pub async fn drain(
+        &self,
+        kind: Domain,
+        domain: &str,
+        RackDrain { window_s }: RackDrain,
+    ) -> Result<Rack> {
+        check_window(window_s)?;
+        let mut nodes = self.nodes_in(kind, domain).await?;
         // Windows are renewed last, since any commit makes an unfinished check start afresh.
         nodes.sort_by_key(|it| it.mode == NodeMode::Draining);
         let together = nodes.iter().map(Node::id).collect();
@@ -77,16 +77,16 @@ impl Racks {
                     return Err(Failure::BeingRemoved(node.name));
                 }
             }
-            let window_ends_ms = Since(window_s.map_or(0, |it| now_ms() + 1000 * it));
+            let window_ends_ms = window_end(window_s);
             transaction.put(&Node { mode: NodeMode::Draining, window_ends_ms, ..node });
             self.registrar.commit(transaction).await?;
         }
-        self.show(rack).await
+        self.show(kind, domain).await
     }
 
     /// It ends no removal.
-    pub async fn undrain(&self, rack: &str) -> Result<Rack> {
-        for Node { name, .. } in self.nodes_in(rack).await? {
+    pub async fn undrain(&self, kind: Domain, domain: &str) -> Result<Rack> {
+        for Node { name, .. } in self.nodes_in(kind, domain).await? {
             let mut transaction = self.catalog.transaction();
             transaction.get::<RosterVersion>("").await?;
             let node = transaction.get::<Node>(&name).await?;
@@ -95,20 +95,25 @@ impl Racks {
                 self.registrar.commit(transaction).await?;
             }
         }
-        self.show(rack).await
+        self.show(kind, domain).await
     }
 
-    async fn show(&self, rack: &str) -> Result<Rack> {
+    async fn show(&self, kind: Domain, domain: &str) -> Result<Rack> {
         self.fleet.await_reports().await;
-        let nodes = self.nodes_in(rack).await?;
+        let nodes = self.nodes_in(kind, domain).await?;
         let nodes = nodes.iter().map(|it| self.node_views.as_reported(it)).collect();
-        Ok(Rack { name: rack.to_owned(), nodes })
+        Ok(Rack { name: domain.to_owned(), nodes })
     }
 
-    async fn nodes_in(&self, rack: &str) -> Result<Vec<Node>> {
+    async fn nodes_in(&self, kind: Domain, domain: &str) -> Result<Vec<Node>> {
         let roster = self.registrar.refresh().await?;
-        let mut nodes = Vec::from_iter(roster.nodes_in_use().filter(|it| it.rack == rack).cloned());
+        let is_in = |it: &&Node| kind.of(it.zone(), &it.rack) == Some(domain);
+        let mut nodes = Vec::from_iter(roster.nodes_in_use().filter(is_in).cloned());
         nodes.sort_by(|a, b| a.name.cmp(&b.name));
-        if nodes.is_empty() { Err(Failure::NoSuchRack(rack.to_owned())) } else { Ok(nodes) }
+        if nodes.is_empty() {
+            Err(Failure::NoSuchDomain(kind.noun(), domain.to_owned()))
+        } else {
+            Ok(nodes)
+        }
     }
 }
