@@ -1545,3 +1545,8 @@ Trims of whole blocks are again held to 10 s, as the first reviewer asked. These
 `sim/check/copies.rs` knew whether a volume was spread over racks. It now knows the widest kind of domain that the volume is spread over: node, rack or zone. Where there are no zones, each rack counts as one, so every earlier seed is judged as before. The acts that took a rack now take a zone, if there are any.
 The benchmark leaves one zone of three down for its read-back, as it does one rack.
 Model-reviewed: as strict with no zones, where each old rule reduces to what it was, and stricter with them. In a zoned run a volume that is in three racks but two zones is tried with the loss of one node only.
+## The moving guest's memory
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_guest_moves_a_hundred_times`, `a_guest_grows_and_moves_there_and_back…` | Its check of the page cache [was blind](vhost-user-blk.md#figures). The guest now checks a buffer of direct reads, and two moves in three copy all memory while it runs. The faults come when they did. | Model-reviewed: stricter on the log of reads, and the checks of the disks are the same. The buffer is filled again after each fault, so pages that a dying agent leaves unlogged are still seen only by the scripted guests. No move now ends within moments of its fault. |

@@ -68,6 +68,13 @@ Scripted guests kept 40 requests in flight through 1,550 stops and 320 migration
 
 ## Figures
 
-A Linux guest with two ext4 disks moved 100 times under libvirt 9.0, checking its page cache after each move, and its file systems were checked at the end. In 34 of the moves the source's agent was killed, was restarted, or was killed with its relay during pre-copy. Nothing was wrong.
+At first a Linux guest with two ext4 disks moved 100 times under libvirt 9.0, checking its page cache after each move, and its file systems were checked at the end. In 34 of the moves the source's agent was killed, was restarted, or was killed with its relay during pre-copy. Nothing was wrong.
 But that check of the page cache proves little: it also passes with the logging of reads taken out, since Linux zeroes each page that it hands out, and QEMU sees that. The scripted guests' tests and the fuzz target do catch that fault.
-The gain in speed has not been measured yet: `workloads/hot-disk.toml` is for that.
+
+The check that replaced it needed three things before it could see that fault:
+
+- A buffer that only the agent writes to: one `dd` with direct reads, which a slow reader keeps part of the way through a piece.
+- A pre-copy. QEMU copied nearly all of so small a guest after stopping it, so the new buffer alone still passed. Two moves in three now copy all memory once while the guest runs.
+- A guest that survives that. Under TCG, QEMU 7.2 loses the guest's own writes if its memory is a multiple of 256 KiB, and libvirt had rounded our odd size up to one. Three runs of three then crashed or hung. QEMU is now given the size directly.
+
+With the logging of reads taken out, the test of two moves failed in four runs of four, each time on that check. With it, the guest moved 100 times, through the same 34 faults, and nothing was wrong.

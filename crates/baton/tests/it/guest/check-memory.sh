@@ -1,20 +1,20 @@
 #!/bin/busybox sh
-# Runs beside `init.sh`, with vhost-user disks. The agent writes these files into the page cache, where they
-# stay for a round before they are checked. So a page that a migration has left behind shows.
-set -e
-mkdir /vda/cached
-for file in 0 1 2 3 4 5 6 7; do
-    dd if=/dev/urandom of=/vda/cached/$file bs=256k count=1 iflag=fullblock oflag=direct status=none
-    md5sum /vda/cached/$file >/sum-$file
+# Runs beside `init.sh`, with vhost-user disks. One `dd` reads piece after piece into the same buffer, which
+# only the agent writes to, and is nearly always part of the way through passing one on. So a migration that
+# is not told of those pages leaves an older piece there. The page cache would not show that: Linux zeroes
+# each of its pages before a read, and QEMU sees that for itself.
+set -e -o pipefail
+sum_piece() { dd bs=256k count=1 iflag=fullblock status=none | md5sum; }
+pieces=$(seq 32)
+for piece in $pieces; do
+    dd if=/dev/urandom of=/piece bs=256k count=1 iflag=fullblock status=none
+    sum_piece </piece >/sum-$piece
+    cat /piece >>/vda/pieces
 done
-round=0
 while true; do
-    for file in 0 1 2 3 4 5 6 7; do
-        md5sum -c -s /sum-$file
-        # A direct write takes it out of the cache.
-        dd if=/vda/cached/$file of=/vda/cached/$file bs=256k oflag=direct conv=notrunc status=none
-        cat /vda/cached/$file >/dev/null
+    dd if=/vda/pieces bs=256k iflag=direct status=none | for piece in $pieces; do
+        sleep 0.1
+        sum_piece | cmp -s - /sum-$piece
+        echo "checked $piece."
     done
-    round=$((round + 1))
-    echo "checked $round."
 done

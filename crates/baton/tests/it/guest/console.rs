@@ -14,7 +14,7 @@ impl Console {
     #[track_caller]
     fn text(&self) -> String {
         let text = String::from_utf8_lossy(&fs::read(&self.0).unwrap_or_default()).into_owned();
-        let failures = ["Kernel panic", "The page cache is wrong"];
+        let failures = ["Kernel panic", "The memory is wrong"];
         assert!(!failures.iter().any(|it| text.contains(it)), "the guest has failed:\n{text}");
         text
     }
@@ -28,7 +28,7 @@ impl Console {
         self.text().lines().rev().find_map(record).unwrap_or(0)
     }
 
-    /// Until `check-memory.sh` has checked all that was in the page cache by now.
+    /// Until `check-memory.sh` has checked the piece that it has in memory now.
     #[track_caller]
     pub fn wait_for_memory_check(&self) {
         let rounds = || self.text().matches("checked ").count();

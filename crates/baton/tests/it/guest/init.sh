@@ -14,7 +14,7 @@ for disk in vda vdb; do
 done
 
 if [ -e /check-memory ]; then
-    { /check-memory || echo "The page cache is wrong"; } &
+    { /check-memory || echo "The memory is wrong"; } &
 fi
 
 record() { seq "$1" $(($1 + 1000)); }

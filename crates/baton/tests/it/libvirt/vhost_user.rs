@@ -21,12 +21,27 @@ fn migrate_through(
     })
 }
 
-/// One move in three has its source's agent crash or restart.
+/// Has QEMU copy all memory while the guest runs. Left alone, it would copy most of
+/// so small a guest after stopping it, and need no log of the pages that the agent writes.
+fn copy_ahead(scene: &Scene, from: &Hypervisor) {
+    let job = || from.virsh(&format!("domjobinfo {VM}")).stdout;
+    from.virsh(&format!("migrate-setmaxdowntime {VM} 1")).ok();
+    assert!(job().contains("Iteration:"), "the migration is under way");
+    from.virsh(&format!("migrate-setspeed {VM} 48")).ok();
+    // It may end between two looks.
+    wait_until("all memory was copied", || {
+        !job().lines().any(|it| it.split_whitespace().eq(["Iteration:", "1"]))
+    });
+    scene.console.wait_for_memory_check();
+}
+
+/// One move in three has its source's agent crash or restart, and one has a long pre-copy with no fault.
 fn move_about(moves: usize) {
     let (scene, h1, h2) = Scene::with(FrontEnd::VhostUserBlk);
     scene.console.wait_for("vdb is data, of 256 MiB");
     scene.cluster.baton("volume grow data --size 300M").ok();
     scene.console.wait_for("vdb is data, of 300 MiB");
+    scene.console.wait_for_memory_check();
     let mut ends = [&h1, &h2];
     for number in 0..moves {
         let host = ends[0].host;
@@ -41,7 +56,12 @@ fn move_about(moves: usize) {
             scene.console.wait_for_more_records();
         };
         match number % 3 {
-            0 => migrate_through(&scene, ends, fault).ok(),
+            0 => migrate_through(&scene, ends, || {
+                fault();
+                copy_ahead(&scene, ends[0]);
+            })
+            .ok(),
+            1 => migrate_through(&scene, ends, || copy_ahead(&scene, ends[0])).ok(),
             _ => scene.migrate(ends[0], ends[1], "--auto-converge").ok(),
         };
         scene.console.wait_for_memory_check();
