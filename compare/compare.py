@@ -3,13 +3,16 @@
 
 Only one of them exists at a time, and each round starts with a different one. Volumes are filled
 and then overwritten at random before they are timed, so that journals have wrapped and background
-work is running. Every write is new random data. Busy cores are counted over every CPU that this may
+work is running. Each of fio's writes is new random data. Busy cores are counted over every CPU that this may
 use, fio included, so nothing else should run on those meanwhile.
+
+Two more jobs go through QEMU's own block layer and its driver for each system, with no guest.
 """
 
 import argparse
 import json
 import os
+import re
 import signal
 import statistics
 import subprocess
@@ -29,7 +32,9 @@ JOBS = {
     "write-4k-8x32": Job("randwrite", "4k", volumes=8, depth=32),
     "read-4k-8x32": Job("randread", "4k", volumes=8, depth=32),
     "write-1m-8x4": Job("write", "1m", volumes=8, depth=4),
+    "read-1m-8x4": Job("read", "1m", volumes=8, depth=4),
 }
+QEMU_JOBS = {"qemu-write-4k": ["-w", "--pattern=170"], "qemu-read-4k": []}
 FILL = JOBS["write-1m-8x4"]
 AGEING = JOBS["write-4k-8x32"]
 
@@ -44,6 +49,10 @@ ROWS = [
     Row("4 KiB reads, 8 × 32, IOPS", "read-4k-8x32", "iops", 2),
     Row("  per busy core", "read-4k-8x32", "iops_per_core", None),
     Row("1 MiB writes, 8 × 4, MiB/s", "write-1m-8x4", "mib_per_s", 1),
+    Row("  the first fill", "fill", "mib_per_s", 1),
+    Row("1 MiB reads, 8 × 4, MiB/s", "read-1m-8x4", "mib_per_s", 1),
+    Row("4 KiB writes by QEMU, 1 × 32, IOPS", "qemu-write-4k", "iops", 1),
+    Row("4 KiB reads by QEMU, 1 × 32, IOPS", "qemu-read-4k", "iops", 1),
     Row("bare-flush.fio, p99 µs", "bare-flush", "p99_us", None),
 ]
 PEERS = ["ceph-nbd", "ceph-librbd"]
@@ -105,16 +114,33 @@ def measure(job, volumes, folder, options):
     return figures | {"busy_cores": cores, "iops_per_core": figures["iops"] / cores}
 
 
+def measure_qemu(flags: list[str], volume: dict[str, object], seconds: int) -> dict[str, float]:
+    """It takes a count and not a time, so a short run comes first. Each step skips over a MiB."""
+    image = volume.get("uri") or volume.get("filename") or "rbd:{pool}/{rbdname}".format(**volume)
+    command = ["qemu-img", "bench", "-f", "raw", "-t", "directsync", "-d", "32", "-S", "1028k"]
+
+    def iops(count: int) -> float:
+        output = subprocess.check_output([*command, *flags, "-c", str(count), str(image)])
+        [took] = re.findall(rb"completed in ([\d.]+) seconds", output)
+        return count / float(took)
+
+    return {"iops": iops(round(iops(5000) * seconds))}
+
+
 def take_turn(system, options):
     """Yields each way into the system, with a job's name and its figures."""
     with tempfile.TemporaryDirectory(dir=options.dir) as folder:
         folder = Path(folder)
         with SYSTEMS[system](folder, options) as ways_in:
-            for way, volumes in ways_in.items():
-                fio(fio_arguments(FILL, volumes, options), folder)
+            for number, (way, volumes) in enumerate(ways_in.items()):
+                filled, _ = fio(fio_arguments(FILL, volumes, options), folder)
+                if number == 0:
+                    yield way, "fill", filled
                 measure(AGEING, volumes, folder, options)
                 for name, job in JOBS.items():
                     yield way, name, measure(job, volumes, folder, options)
+                for name, flags in QEMU_JOBS.items():
+                    yield way, name, measure_qemu(flags, volumes[0], options.seconds)
         if system == "disk":
             figures, _ = fio([f"--directory={folder}", HERE / "bare-flush.fio"], folder)
             yield system, "bare-flush", figures
@@ -184,7 +210,7 @@ def main():
             with closing(take_turn(system, options)) as turn:
                 for way, job, figures in turn:
                     runs[way][job].append(figures)
-                    progress = "{iops:>9,.0f} IOPS  p50 {p50_us:>7,.0f} µs".format(**figures)
+                    progress = f"{figures['iops']:>9,.0f} IOPS"
                     print(f"round {round_ + 1}  {way:<12} {job:<17}{progress}", file=sys.stderr)
 
     summary = [summarise(row, runs) for row in ROWS]

@@ -53,7 +53,7 @@ def ceph(folder, options):
             stack.enter_context(running([*serve, f"rbd:rbd/{name}"], until=socket))
             through_nbd.append({"ioengine": "nbd", "uri": f"nbd+unix:///?socket={socket}"})
             native.append({"ioengine": "rbd", "pool": "rbd", "rbdname": name})
-        yield {"ceph-nbd": through_nbd, "ceph-librbd": native}
+        yield {"ceph-librbd": native, "ceph-nbd": through_nbd}
 
 
 @contextmanager

@@ -31,7 +31,9 @@ kubernetes_packages=(
 rehearse_packages=(
     curl debootstrap e2fsprogs iproute2 jq libvirt-clients openssh-client openssl qemu-system-x86 qemu-utils
 )
-compare_packages=(ceph-common ceph-mgr ceph-mon ceph-osd fio python3 qemu-block-extra qemu-utils)
+compare_packages=(
+    busybox-static ceph-common ceph-mgr ceph-mon ceph-osd fio python3 qemu-block-extra qemu-system-x86 qemu-utils
+)
 
 # The tests look for their guest's kernel here.
 kernel_dir=${XDG_CACHE_HOME:-$HOME/.cache}/baton/guest-kernel
@@ -193,7 +195,10 @@ kubernetes)
     install_kubernetes
     ;;
 rehearse) install_packages "${build_packages[@]}" "${rehearse_packages[@]}" ;;
-compare) install_packages "${build_packages[@]}" "${compare_packages[@]}" ;;
+compare)
+    install_packages "${build_packages[@]}" "${compare_packages[@]}"
+    fetch_guest_kernel
+    ;;
 deny) cargo deny --version &>/dev/null || cargo install --locked cargo-deny ;;
 test)
     install_packages "${build_packages[@]}" "${package_packages[@]}" "${demo_packages[@]}" "${test_packages[@]}"
