@@ -21,7 +21,7 @@ from pathlib import Path
 from . import apart, judge, record
 from .api import Api
 from .cluster import Cluster
-from .faults import FAULTS, GRACE_S, HEAVY_ONLY
+from .faults import FAULTS, GRACE_S, HEAVY_ONLY, ZONES_ONLY
 from .report import Tally, report
 from .run import run
 
@@ -47,6 +47,8 @@ def parse_options():
     add("--vms", type=int, default=6)
     add("--think-ms", type=float, default=30, help="mean pause after a request (default: 30)")
     add("--nodes", type=int, default=4)
+    add("--zones", action="store_true",
+        help="put each node in a rack of its own, and those in three zones; use six nodes or more")
     add("--cores-per-node", type=int, default=1)
     add("--faults", type=names, metavar="A,B", help=", ".join(FAULTS))
     add = parser.add_argument_group("a running cluster, with faults from outside").add_argument
@@ -58,7 +60,8 @@ def parse_options():
     add("--full-devices", type=Path, metavar="FILE", help="likewise, times with one device full")
     options = parser.parse_args()
     options.faults = options.faults or [
-        name for name in FAULTS if options.heavy or name not in HEAVY_ONLY]
+        name for name in FAULTS
+        if (options.heavy or name not in HEAVY_ONLY) and (options.zones or name not in ZONES_ONLY)]
     if unknown := set(options.faults) - set(FAULTS):
         parser.error(f"no such fault: {', '.join(unknown)}")
     return options
@@ -82,9 +85,12 @@ def run_locally(options, folder, recorder):
     cluster = Cluster(options.baton.resolve(), folder / "cluster", [
         f"--nodes={options.nodes}", "--hosts=3", f"--cores-per-node={options.cores_per_node}",
         f"--capacity={shard_mib * options.cores_per_node}M",
+        *[f"--racks={options.nodes}", "--zones=3"] * options.zones,
         *[f"--repair-grace={GRACE_S}"] * has_grace])
     try:
         cluster.wait_ready()
+        if options.zones:
+            recorder.add("zones", of={node.name: node.zone for node in cluster.nodes})
         asyncio.run(run(options, Api(cluster.api, cluster.token), recorder, cluster))
     finally:
         cluster.stop()

@@ -24,7 +24,8 @@ class Process:
     """It is held by a pidfd, so that no signal can reach a stranger with a reused pid."""
 
     def __init__(self, entry, logs):
-        self.name, self.role, self.rack = entry["name"], entry["role"], entry.get("rack")
+        self.name, self.role, self.zone = entry["name"], entry["role"], entry.get("zone")
+        self.rack = self.zone or entry.get("rack")  # A lost zone must cost what a lost rack does.
         self.address, self.data = entry["address"], Path(entry["data"])
         self.metrics = entry["metrics"]
         self.should_run = True

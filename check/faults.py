@@ -7,6 +7,7 @@ import os
 import random
 from asyncio import sleep, to_thread
 
+from .cluster import Process
 from .judge import aims
 from .loads import TRIMMER
 from .means import LONG_S, Means
@@ -26,6 +27,7 @@ HEAVY_ONLY = ("lossy-node", "stutter-node", "narrow-link", "lose-file", "shorten
               "fill-device", "fill-device-and-kill-node", "fill-two-devices", "miss-creation",
               "outlast-grace", "lose-claims-answer", "grow-unheard", "move-while-full",
               "crash-loop-agent", "delay-old-agent", "narrow-targets-link")
+ZONES_ONLY = ("kill-zone", "drain-zone", "destroy-zone-in-move")
 
 
 def fault(most_changes):
@@ -155,6 +157,34 @@ class Nemesis(Means):
         stopping.set()
         await running
         return [*rack, lost]
+
+    # One zone.
+
+    @fault(1)
+    async def kill_zone(self) -> list[Process]:
+        return await self._hold(self._killed(self._zone()))
+
+    @fault(1)
+    async def drain_zone(self) -> list[Process]:
+        path = f"/zones/{(nodes := self._zone())[0].zone}"
+        status, _ = await self._api.call("POST", f"{path}/drain")
+        if status != 409:  # It may not yet have heard that all is healthy again.
+            await self._hold(self._killed(nodes))
+        await self._api.require("POST", f"{path}/undrain")
+        return nodes
+
+    @fault(None)
+    async def destroy_zone_in_move(self) -> list[Process]:
+        """A node's replicas are being moved away, as every disk of some zone is emptied."""
+        leaving, lost = self._rng.choice(self._spares()), self._zone()
+        await self._api.require("POST", f"/nodes/{leaving.name}/remove")
+        await sleep(self._rng.uniform(0, 0.3))
+        async with self._killed(lost):
+            await self._api.require("POST", f"/nodes/{leaving.name}/undrain")
+            for node in lost:
+                await to_thread(node.empty_disk)
+            await sleep(self._rng.choice((1, LONG_S)))
+        return [leaving, *lost]
 
     # Disks.
 

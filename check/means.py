@@ -6,7 +6,7 @@ import random
 import signal
 from asyncio import sleep, to_thread
 
-from .cluster import cut
+from .cluster import Process, cut
 from .estate import Estate
 from .fill import Fill
 from .vm import detach_and_delete
@@ -27,6 +27,10 @@ class Means:
 
     def _host(self):
         return self._rng.choice(self._hosts)
+
+    def _zone(self) -> list[Process]:
+        zone = self._node().zone
+        return [node for node in self._nodes if node.zone == zone]
 
     def _spares(self):
         racks = [node.rack for node in self._nodes]

@@ -92,6 +92,8 @@ class Watch:
         status, view = await self._api.attempt("GET", f"/volumes/{name}")
         if status == 200 and view["target"] and view["health"] != "unavailable":
             fields = {key: view[key] for key in ("owner", "generation", "target", "epoch")}
+            if _is_whole(view):
+                fields["nodes"] = [replica["node"] for replica in view["replicas"]]
             self._recorder.add("view", volume=name, start=start, end=self._recorder.now(), **fields)
         return view
 

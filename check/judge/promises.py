@@ -18,13 +18,14 @@ ATOMIC = "A write is atomic for each 4 KiB block"
 REFUSED = "A request of one piece that gets EPERM has not landed"
 NO_ERRORS = "The owner's I/O is held through a fault, and gets no error"
 NO_FLAPPING = "A fault changes a target at most once, and a glitch or a report not at all"
+ZONES = "Where there are three zones, a healthy volume is in all three"
 MOVES_END = "Every migration ends finished or aborted, and the API says which"
 RECOVERY = "The cluster heals by itself, and says what is wrong until then"
 COMPLETE = "The check ran to its end"
 AIMED = "Each fault brought about what it is there for"
 ALL = (FRESH, ONE_OWNER, ONE_TARGET, TEN_SECONDS, SAFE_ABORT, WHOLE_VMS, UNDAMAGED,
        ONE_INSTANT, UNCHANGING, WHOLE_OR_ABSENT, CLONES, BITMAPS, REBUILT, NO_REUSE, ATOMIC,
-       REFUSED, NO_ERRORS, NO_FLAPPING, MOVES_END, RECOVERY, COMPLETE, AIMED)
+       REFUSED, NO_ERRORS, NO_FLAPPING, ZONES, MOVES_END, RECOVERY, COMPLETE, AIMED)
 
 
 def show(io):

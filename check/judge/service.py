@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 from .data import Best
 from .promises import (COMPLETE, MOVES_END, NO_FLAPPING, ONE_OWNER, ONE_TARGET, RECOVERY,
-                       TEN_SECONDS, show)
+                       TEN_SECONDS, ZONES, show)
 from .turns import CHANGES, Turn
 
 LIMIT_S = 10
@@ -31,6 +31,10 @@ def violations(record, turns):
             if fault.most_changes is not None and len(epochs) > fault.most_changes:
                 yield NO_FLAPPING, (f"{fault.name} of {fault.victims} at {fault.start:.1f} s gave "
                                     f"{volume} these targets: {epochs}")
+    for zones in record["zones"]:
+        for view in record["view"]:
+            if hasattr(view, "nodes") and len({zones.of[node] for node in view.nodes}) < 3:
+                yield ZONES, str(view)
     yield from _recovery(record)
     yield from _completeness(record)
 

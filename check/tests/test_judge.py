@@ -364,6 +364,14 @@ class Service(Story):
         self.view(4, epoch=2, target="n2")
         self.expect(promises.NO_FLAPPING)
 
+    def test_two_replicas_share_a_zone(self):
+        self.add("zones", of={"n1": "z1", "n2": "z2", "n3": "z3", "n4": "z1"})
+        self.view(3)
+        self.entries[-1]["nodes"] = ["n2", "n3", "n4"]
+        self.expect()
+        self.entries[-1]["nodes"] = ["n1", "n3", "n4"]
+        self.expect(promises.ZONES)
+
     def test_a_node_never_catches_up(self):
         self.add("unhealed", start=3, volumes={"a": {}})
         self.expect(promises.RECOVERY)
