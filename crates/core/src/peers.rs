@@ -19,7 +19,9 @@ use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, REDIAL_TIME, SILENCE};
 use baton_proto::peer::{Body, Echo, Health, Heartbeat, Space};
 use baton_proto::{BootId, DiskId, Member, NodeId, ShardId, Time};
 
-use crate::health::{CpuMonitor, LinkMonitor, Monitor, PeerSample, SLACK_MAX, Stutter};
+use crate::health::{
+    CpuMonitor, LinkMonitor, Monitor, PeerSample, SLACK_MAX, StrainMeter, Stutter,
+};
 use crate::silence::{Bystander, Punctuality};
 use crate::store::DriveSample;
 use crate::tuning::{ANSWER_TIME, JITTER, LASTING, STUCK_AFTER};
@@ -268,6 +270,10 @@ impl Peers {
 
     pub fn note_request(&mut self, bytes: usize) {
         self.monitor.note_request(bytes);
+    }
+
+    pub fn strain_mut(&mut self) -> &mut StrainMeter {
+        self.monitor.strain_mut()
     }
 
     pub fn note_backlog(&mut self, backlog: Duration) {

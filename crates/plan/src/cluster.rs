@@ -4,7 +4,8 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_proto::admin::{Activity, Zone};
+use baton_proto::activity::Activity;
+use baton_proto::admin::Zone;
 use baton_proto::limits::REPLICAS;
 use baton_proto::{BaseId, Condition, Description, NodeId, ShardId};
 

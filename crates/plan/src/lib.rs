@@ -12,6 +12,7 @@ pub mod domains;
 pub mod drain;
 pub mod ended;
 pub mod handoff;
+pub mod headroom;
 pub mod moves;
 pub mod placement;
 pub mod rebuild;

@@ -5,7 +5,8 @@
 //!
 //! ```text
 //!  observe(cluster, moves) ──▶ pages to read ──▶ pick(page, volumes) ─┬▶ volumes to look at
-//!                          ╰─▶ pick_busy() ───────────────────────────╯  (and each that moves)
+//!                          ├─▶ pick_busy() ───────────────────────────╯  (and each that moves)
+//!                          ╰─▶ relieve() ──▶ targets to hand over
 //!  decide(volume, its target's description) ──▶ start, resend or finish a move; transfer; or wait
 //! ```
 //!
@@ -20,6 +21,7 @@ use baton_proto::{Condition, Description, NodeId, Placement, ShardId, Time, Volu
 
 use crate::balance::overfull;
 use crate::cluster::{Cause, Cluster, Policy, condition};
+use crate::headroom::Transfer;
 use crate::room::{Need, Queue, Size, Urgency, footprint_bytes};
 use crate::spread::{Spreader, Step};
 
@@ -179,6 +181,11 @@ impl Planner {
             self.listed.contains(&volume) && is_moving(volume)
         });
         self.next_pages()
+    }
+
+    /// The targets to hand over in this round, since their shards lack headroom. No fault holds these up.
+    pub fn relieve(&mut self) -> Vec<Transfer> {
+        self.spreader.relieve(&self.cluster, |volume| self.listed.contains(&volume))
     }
 
     /// The volumes that are worth a look in this round because their shards are busy.

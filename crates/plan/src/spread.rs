@@ -1,12 +1,15 @@
 //! Spreading busy volumes over the shards.
 //!
-//! A shard's **work** is the requests that its targets serve, plus the writes that its replicas
-//! log. So a read counts once, on the target, and a write twice there and once on each follower.
+//! A shard that has run out of [`Headroom`] hands targets over at once. The rest of this file is slow, and
+//! runs only in a calm cluster: it evens out the shards' [work](baton_proto::activity) before any runs out.
 //!
 //! | A shard with more work than | sheds its busiest volumes by |
 //! | --- | --- |
 //! | [`WARM`] times the mean | transferring a target to a follower, which copies nothing |
 //! | [`HOT`] times the mean, until it is no longer warm | also moving a replica to an idle shard |
+//!
+//! A shard that has been short of headroom for minutes counts as hot, whatever its work. Followers log
+//! every write, so a slow node may have too much with no target at all.
 //!
 //! Three things keep volumes from flapping:
 //!
@@ -20,14 +23,17 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_proto::admin::Activity;
+use baton_proto::activity::{Activity, COOL_DOWN};
 use baton_proto::limits::REPLICAS;
 use baton_proto::{ShardId, Time, VolumeId};
 
 use crate::cluster::Cluster;
+use crate::headroom::{Headroom, Transfer};
 
 const WARM: f64 = 1.2;
 const HOT: f64 = 1.5;
+/// A shard is overtaxed once it has been short of headroom for this share of the time.
+const OVERTAXED: f64 = 0.8;
 /// Less work than this, a second, is left uneven.
 const WORK_MIN: f64 = 2_000.0;
 /// A step must take at least this share of a shard's work.
@@ -36,7 +42,6 @@ const RELIEF_MIN: f64 = 0.01;
 const SHORT: Duration = Duration::from_millis(1500);
 /// After a step, both shards wait until their short averages show it.
 const REST: Duration = SHORT.saturating_mul(3);
-const COOL_DOWN: Duration = Duration::from_secs(30 * 60);
 /// The most volumes that are looked at in a round.
 const LOOKS_MAX: usize = 128;
 
@@ -56,22 +61,25 @@ pub(crate) struct Spreader {
     /// The volumes that are due a look, each with the shard that would shed it.
     picks: BTreeMap<VolumeId, ShardId>,
     recent: BTreeMap<VolumeId, Recent>,
+    headroom: Headroom,
 }
 
 #[derive(Default)]
 struct Shard {
     work: Rate,
+    /// The share of the time for which it has been short of headroom.
+    shortage: Rate,
     is_hot: bool,
     rests_until: Time,
-    /// Its busiest, while it has more work than the mean.
+    /// Its busiest, while it has more work than the mean or is overtaxed.
     replicas: BTreeMap<VolumeId, Replica>,
 }
 
 #[derive(Default)]
 struct Replica {
     is_target: bool,
-    requests: Rate,
-    writes: Rate,
+    served: Rate,
+    logged: Rate,
     picked_at: Option<Time>,
 }
 
@@ -109,11 +117,13 @@ impl Spreader {
     pub fn observe(&mut self, now: Time, cluster: &Cluster, is_moving: impl Fn(VolumeId) -> bool) {
         let weights = Weights::new(now - self.now, cluster.policy().hold_down / 4);
         self.now = now;
+        self.headroom.observe(now, cluster);
         let mut known = std::mem::take(&mut self.shards);
         for (id, state) in cluster.shards() {
             // A full or sick shard seems idle, but any target would leave it again.
             if state.load.up && !(state.load.retiring || state.load.cramped || state.load.unwell) {
                 let mut shard = known.remove(&id).unwrap_or_default();
+                shard.shortage.add(weights, self.headroom.is_short(id).into());
                 shard.observe(weights, &state.activity, self.mean);
                 self.shards.insert(id, shard);
             }
@@ -133,6 +143,21 @@ impl Spreader {
         self.recent.retain(|_, recent| now - recent.at < COOL_DOWN);
         self.picks
             .retain(|_, shard| self.shards.get(shard).is_some_and(|it| it.is_warm(self.mean)));
+    }
+
+    /// The targets that should leave shards which lack headroom. None is of a volume that `is_moving`.
+    pub fn relieve(
+        &mut self,
+        cluster: &Cluster,
+        is_moving: impl Fn(VolumeId) -> bool,
+    ) -> Vec<Transfer> {
+        let transfers = self.headroom.relieve(cluster, |volume, to| {
+            !is_moving(volume) && self.recent.get(&volume).is_none_or(|it| !it.barred.contains(&to))
+        });
+        for &Transfer { volume, from, to } in &transfers {
+            self.record(volume, [from, to], &[from]);
+        }
+        transfers
     }
 
     /// One volume of each shard that should shed some, the busiest shards first. A shard's volumes
@@ -167,10 +192,12 @@ impl Spreader {
         let (replica, recent) = (giver.replicas.get(&volume)?, self.recent.get(&volume));
         let (relief, is_target) = (replica.relief().most(), replica.is_target);
         let work = |shard| self.shards.get(&shard).map_or(f64::INFINITY, |it| it.work.most());
+        let limit =
+            if giver.is_overtaxed() { WARM * self.mean } else { giver.work.least() - relief };
         let may_take = |to: ShardId, more: f64| {
             self.shards.get(&to).is_some_and(|taker| taker.rests_until <= self.now)
                 && recent.is_none_or(|recent| !recent.barred.contains(&to))
-                && work(to) + more <= giver.work.least() - relief
+                && work(to) + more <= limit.min(self.headroom.ceiling(to))
         };
         let mut others: Vec<_> = shards.iter().copied().filter(|&shard| shard != id).collect();
         others.sort_by(|&a, &b| work(a).total_cmp(&work(b)));
@@ -185,7 +212,7 @@ impl Spreader {
         // A target is given a new follower to transfer to, in place of its busiest. If it moved
         // itself, it would pass through one of those that are too busy to take it.
         let (leavers, more) = match is_target {
-            true => (others.into_iter().rev().collect(), relief + replica.writes.most()),
+            true => (others.into_iter().rev().collect(), relief + replica.logged.most()),
             false => (vec![id], relief),
         };
         // The best receiver stays below the mean, and the next best at least starts there.
@@ -193,7 +220,8 @@ impl Spreader {
             let suits = |to| work(to) <= ceiling && may_take(to, more);
             leavers.iter().find_map(|&from| Some((from, place(from, &suits)?)))
         };
-        let (from, to) = find(self.mean - more).or_else(|| find(self.mean))?;
+        let (from, to) = find(self.mean - more)
+            .or_else(|| find(if giver.is_overtaxed() { limit } else { self.mean }))?;
         let recent = self.record(volume, [id, to], &[from]);
         recent.moves += 1;
         recent.copying = Some(Copying { giver: id, to, is_heir: is_target });
@@ -233,20 +261,26 @@ impl Spreader {
 
 impl Shard {
     fn observe(&mut self, weights: Weights, activity: &Activity, mean: f64) {
-        self.work.add(weights, activity.requests as f64 + activity.writes as f64);
-        self.is_hot = self.is_warm(mean) && (self.is_hot || self.work.least() > HOT * mean);
+        self.work.add(weights, activity.work() as f64);
+        let turns_hot = self.work.least() > HOT * mean || self.is_overtaxed();
+        self.is_hot = self.is_warm(mean) && (self.is_hot || turns_hot);
+        let may_shed = self.is_hot || self.work.most() > mean.max(WORK_MIN);
         let mut known = std::mem::take(&mut self.replicas);
-        for busy in activity.busiest.iter().filter(|_| self.work.most() > mean.max(WORK_MIN)) {
+        for busy in activity.busiest.iter().filter(|_| may_shed) {
             let mut replica = known.remove(&busy.volume).unwrap_or_default();
             replica.is_target = busy.requests > 0;
-            replica.requests.add(weights, busy.requests.into());
-            replica.writes.add(weights, busy.writes.into());
+            replica.served.add(weights, busy.served() as f64);
+            replica.logged.add(weights, busy.logged() as f64);
             self.replicas.insert(busy.volume, replica);
         }
     }
 
     fn is_warm(&self, mean: f64) -> bool {
-        self.work.least() > (WARM * mean).max(WORK_MIN)
+        self.work.least() > (WARM * mean).max(WORK_MIN) || self.is_overtaxed()
+    }
+
+    fn is_overtaxed(&self) -> bool {
+        self.shortage.least() > OVERTAXED
     }
 
     fn may_give(&self, now: Time, mean: f64) -> bool {
@@ -273,7 +307,7 @@ impl Shard {
 impl Replica {
     /// The work that a step takes off its shard. A target becomes a follower, and a follower leaves.
     fn relief(&self) -> Rate {
-        if self.is_target { self.requests } else { self.writes }
+        if self.is_target { self.served } else { self.logged }
     }
 }
 

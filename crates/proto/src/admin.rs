@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::activity::Activity;
 use crate::deposit::{DepositCommand, Receipt, SignedDeposit};
 use crate::health::{Diagnosis, Verdict};
 use crate::peer::Health;
@@ -453,44 +454,6 @@ impl Report {
 
     pub fn moment(&self) -> Moment {
         Moment { boot: self.boot, time: self.sent }
-    }
-}
-
-/// What a shard has done since its last report.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Activity {
-    /// Reads and writes served as a target.
-    pub requests: u64,
-    /// Entries logged, as a target or a follower. Nearly all are writes.
-    pub writes: u64,
-    /// The replicas that did most of both.
-    pub busiest: Vec<Busy>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Busy {
-    pub volume: VolumeId,
-    pub requests: u32,
-    pub writes: u32,
-}
-
-impl Activity {
-    const BUSIEST_MAX: usize = 8;
-
-    pub fn add(&mut self, busy: Busy) {
-        self.requests += u64::from(busy.requests);
-        self.writes += u64::from(busy.writes);
-        let rank = self.busiest.partition_point(|other| other.work() >= busy.work());
-        if busy.work() > 0 && rank < Self::BUSIEST_MAX {
-            self.busiest.insert(rank, busy);
-            self.busiest.truncate(Self::BUSIEST_MAX);
-        }
-    }
-}
-
-impl Busy {
-    pub fn work(&self) -> u64 {
-        u64::from(self.requests) + u64::from(self.writes)
     }
 }
 

@@ -48,6 +48,8 @@ pub const REDIAL_TIME: Duration = Duration::from_millis(15);
 /// A break between round trips, or a stall of our own, that makes a link count as new. It is well
 /// below [`SILENCE`], so that any glitch long enough to lose a target also resets every link.
 pub const HICCUP: Duration = Duration::from_millis(250);
+/// A request costs a CPU about as much as this many bytes of data do.
+pub const REQUEST_COST_BYTES: usize = 16 * 1024;
 /// How often members report to the controllers.
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a controller sends heartbeats to its machines, and to the other controllers.

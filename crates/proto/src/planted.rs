@@ -25,6 +25,7 @@ pub enum Bug {
     HandoverRepeatsWrites,
     HandoverForgetsFlights,
     SnapshotDiskByDisk,
+    UndampedBalancing,
     SalvageErasesTheRest,
     SalvageTakesPartBuilt,
     UnreadableIsHealthy,

@@ -32,6 +32,8 @@ use crate::workload::{Action, Disk, Event, Operations};
 const DELAY_MS_HARMLESS: u64 = 1000;
 /// So is a link that loses this much.
 const LOSS_PERCENT_HARMLESS: f64 = 50.0;
+/// A node with a slow disk is found sick, and has lost its targets, within this time.
+const VERDICT_TIME: Duration = Duration::from_secs(4);
 const REBUILD_POLL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
@@ -131,6 +133,22 @@ impl Run {
         tokio::join!(fault, rescue).0
     }
 
+    /// Does `work` while the nodes that are `sick_at_creation` have slow disks.
+    pub async fn beside_sick_nodes(
+        &self,
+        work: impl Future<Output = Result<(), Error>>,
+    ) -> Result<(), Error> {
+        let nodes = Vec::from_iter(0..self.workload.cluster.sick_at_creation);
+        if nodes.is_empty() {
+            return work.await;
+        }
+        let hold = Hold::SlowDisk { delay_ms: 100, iops: None };
+        self.hold(Role::Node, &nodes, hold).await?;
+        work.await?;
+        tokio::time::sleep(VERDICT_TIME).await;
+        self.release(Role::Node, &nodes, hold).await
+    }
+
     /// Ends each node's amnesia once all of its volumes have reported it rebuilt. It runs beside the
     /// load, and so asks about one volume at a time, and about none again that has said so.
     pub async fn watch_rebuilds(&self) -> Infallible {
@@ -223,8 +241,8 @@ impl Run {
                 return blocking(|| lag.remove()).await;
             }
             Action::FailDrive { .. } => return self.fail_drives(scene).await,
-            Action::SlowLink { mbit_s, .. } => {
-                let bottleneck = self.narrow_links(scene, mbit_s.get()).await?;
+            Action::SlowLink { mbit_s, outbound, .. } => {
+                let bottleneck = self.narrow_links(scene, mbit_s.get(), outbound).await?;
                 self.clock.sleep_until(self.end_of(scene.event)).await;
                 return blocking(|| bottleneck.remove()).await;
             }
@@ -312,14 +330,19 @@ impl Run {
     }
 
     /// Where events overlap, the narrowest holds.
-    async fn narrow_links(&self, scene: &Scene<'_>, mbit_s: u32) -> Result<Bottleneck, Error> {
+    async fn narrow_links(
+        &self,
+        scene: &Scene<'_>,
+        mbit_s: u32,
+        outbound: bool,
+    ) -> Result<Bottleneck, Error> {
         let is_narrower = |(index, event): &(usize, &Event)| match event.action {
             Action::SlowLink { mbit_s: other, .. } => (other.get(), *index) < (mbit_s, scene.index),
             _ => false,
         };
         let rank = self.workload.events.iter().enumerate().filter(is_narrower).count();
         let (nodes, port) = (self.addresses(Role::Node, &scene.nodes), self.metrics_port());
-        blocking(move || Bottleneck::install(rank, &nodes, mbit_s, port)).await
+        blocking(move || Bottleneck::install(rank, &nodes, mbit_s, outbound, port)).await
     }
 
     fn addresses(&self, role: Role, indexes: &[usize]) -> Vec<Ipv4Addr> {

@@ -120,6 +120,11 @@ pub fn run(workload: Workload, mut options: Options) -> Result<Report, Error> {
         let name = fault.name();
         return Err(Error::Impossible(format!("{name} needs a cluster that the run has started")));
     }
+    if workload.cluster.sick_at_creation > 0 && !is_local {
+        return Err(Error::Impossible(
+            "sick_at_creation needs a cluster that the run has started".into(),
+        ));
+    }
     if actions.any(|action| action.harms_network()) {
         network::isolate()?;
     }
@@ -182,7 +187,7 @@ impl Run {
     async fn play(&self) -> Result<(), Error> {
         self.watch.phase("creating and attaching the volumes");
         let began = self.clock.now();
-        self.create_fleet().await?;
+        self.beside_sick_nodes(self.create_fleet()).await?;
         self.findings.borrow_mut().setup = self.clock.now() - began;
 
         let is_filled = self.fill().await? && self.age().await? && self.take_past_dailies().await?;

@@ -81,7 +81,7 @@ impl Filter {
     }
 }
 
-/// One event's limits on what reaches its nodes. Each node has a queue of its own, as at a switch.
+/// One event's limits on what reaches its nodes, or leaves them. Each node has a queue of its own, as at a switch.
 pub struct Bottleneck {
     priority: usize,
 }
@@ -92,6 +92,7 @@ impl Bottleneck {
         rank: usize,
         nodes: &[Ipv4Addr],
         mbit_s: u32,
+        outbound: bool,
         metrics_port: u16,
     ) -> Result<Self, Error> {
         static CLASSES: AtomicU16 = AtomicU16::new(1);
@@ -102,12 +103,13 @@ impl Bottleneck {
             exempt("1:", metrics_port)?;
         }
         let priority = EXEMPT_PRIORITY + 1 + rank;
+        let end = if outbound { "src" } else { "dst" };
         for node in nodes {
             let class = format!("1:{:x}", CLASSES.fetch_add(1, Ordering::Relaxed));
             let rate = format!("rate {mbit_s}mbit quantum 65536");
             tc(&format!("class add dev lo parent 1: classid {class} htb {rate}"))?;
             tc(&format!("qdisc add dev lo parent {class} pfifo limit {QUEUE_PACKETS}"))?;
-            let rule = format!("u32 match ip dst {node} flowid {class}");
+            let rule = format!("u32 match ip {end} {node} flowid {class}");
             tc(&format!("filter add dev lo parent 1: protocol ip prio {priority} {rule}"))?;
         }
         Ok(Self { priority })

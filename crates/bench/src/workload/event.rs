@@ -109,6 +109,9 @@ pub enum Action {
         nodes: Option<usize>,
         pick: Option<Pick>,
         mbit_s: NonZeroU32,
+        /// It limits what the nodes send, and not what they take in.
+        #[serde(default)]
+        outbound: bool,
     },
     KillAgent {
         hosts: usize,

@@ -73,10 +73,13 @@ pub struct Shape {
     pub drives_per_node: usize,
     /// Each drive's figures, and how many times smaller the nodes' caches are.
     pub emulate: Option<BTreeMap<String, u32>>,
-    /// The controller's. By default it outlasts any run, so that nothing is balanced.
+    /// The controller's. By default it outlasts any run, so that no replica moves for balance.
     pub hold_down_s: Option<u64>,
     /// Likewise: by default no lost node's replicas are rebuilt elsewhere.
     pub grace_s: Option<u64>,
+    /// The first so many nodes have slow disks while the volumes are created, and so lose their targets.
+    #[serde(default)]
+    pub sick_at_creation: usize,
     /// No shard is given a CPU of its own, so that the run can share a busy machine.
     ///
     /// Beside heavy builds, a storm changed no target with it, and over a thousand without
@@ -187,6 +190,8 @@ impl Workload {
         amount("duration_s", workload.duration_s)?;
         require(workload.duration_s > 0.0, "duration_s must be more than 0")?;
         require(workload.cluster.nodes >= 3, "three replicas need at least 3 nodes")?;
+        let has_well = workload.cluster.sick_at_creation < workload.cluster.nodes;
+        require(has_well, "sick_at_creation must leave a node well")?;
         require(workload.cluster.hosts > 0, "VMs need at least 1 host")?;
         require(workload.vms.iter().any(|class| class.count > 0), "there must be a VM")?;
         let mut names = BTreeSet::new();

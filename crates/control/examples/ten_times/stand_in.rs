@@ -7,9 +7,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use baton_net::{Credentials, Directory, Endpoint, Event, Place, entropy, now};
-use baton_proto::admin::{
-    Activity, AdminMessage, Busy, Command, Done, DriveReport, DriveState, Latencies, Report,
-};
+use baton_proto::activity::{Activity, Busy};
+use baton_proto::admin::{AdminMessage, Command, Done, DriveReport, DriveState, Latencies, Report};
 use baton_proto::gateway::{ControlMessage, Forwarded};
 use baton_proto::limits::REPORT_INTERVAL;
 use baton_proto::{
@@ -161,6 +160,7 @@ impl StandIn {
                     requests: 600,
                     writes: 1350,
                     busiest: (1..=8).map(busy).collect(),
+                    ..Activity::default()
                 },
                 ..Report::default()
             })),
@@ -178,7 +178,7 @@ impl StandIn {
 }
 
 fn busy(rank: u64) -> Busy {
-    Busy { volume: VolumeId(400_000 + rank), requests: 50, writes: 40 }
+    Busy { volume: VolumeId(400_000 + rank), requests: 50, writes: 40, ..Busy::default() }
 }
 
 fn drive() -> DriveReport {

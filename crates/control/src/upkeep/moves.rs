@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use baton_api::Change;
 use baton_plan::cluster::Cause;
+use baton_plan::headroom::Transfer;
 use baton_plan::moves::{self as plan, Decision, Page, Planner};
 use baton_proto::{Op, Placement, Record, ShardId, Time, VolumeId};
 use futures_util::future::{OptionFuture, join, join_all};
@@ -62,6 +63,15 @@ impl Mover {
             let due = self.volumes_due(&planner, Time(0) + began.elapsed()).await;
             while tasks.try_join_next().is_some() {}
             looks.retain(|_, look| !look.is_finished());
+            let transfers = planner.lock().relieve();
+            let interval = BUSY_INTERVAL / transfers.len().max(1) as u32;
+            for (place, transfer) in (0..).zip(transfers) {
+                let this = self.clone();
+                tasks.spawn(async move {
+                    sleep(interval * place).await;
+                    this.transfer(transfer).await;
+                });
+            }
             // What fails is looked at afresh in a later round.
             for volumes in due.unwrap_or_default() {
                 let interval = LOOK_INTERVAL.min(BUSY_INTERVAL / volumes.len().max(1) as u32);
@@ -111,6 +121,11 @@ impl Mover {
         Ok([moves.into_iter().map(|it| (it.id, it.name)).collect(), due])
     }
 
+    async fn transfer(&self, Transfer { volume, from, to }: Transfer) {
+        tracing::info!(%volume, %from, %to, "transferring a busy target");
+        self.links.request(from, volume, Op::Transfer { to: Some(to) }, false).await;
+    }
+
     async fn read_page(&self, Page { shard, after, limit, .. }: Page) -> Result<Vec<Placed>> {
         let after = after.map(|id| format!("{shard}/{id}"));
         Ok(self.catalog.page(&format!("{shard}/"), after.as_deref(), limit).await?)
@@ -157,8 +172,7 @@ impl Mover {
                 return Ok(());
             }
             Decision::Transfer { to } => {
-                tracing::info!(volume = name, from = %target, %to, "transferring a busy target");
-                self.links.request(target, id, Op::Transfer { to: Some(to) }, false).await;
+                self.transfer(Transfer { volume: id, from: target, to }).await;
                 return Ok(());
             }
             Decision::Resend => {}

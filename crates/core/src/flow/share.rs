@@ -15,15 +15,13 @@
 use std::time::Duration;
 
 use baton_proto::limits::HICCUP;
+pub use baton_proto::limits::REQUEST_COST_BYTES;
 use baton_proto::{Time, VolumeId};
 use rustc_hash::FxHashMap;
 
 use super::credit::PATIENCE_MIN;
 use super::queue::LARGE_BYTES;
 use crate::tuning::{JITTER, STALL_MAX};
-
-/// A request costs a CPU about as much as this many bytes of data do.
-pub const REQUEST_COST_BYTES: usize = 16 * 1024;
 
 /// A shard that is busy for less of its time has room for all.
 const BUSY: f32 = 0.75;

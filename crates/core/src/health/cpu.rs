@@ -28,6 +28,11 @@ impl CpuMonitor {
         self.running = running;
     }
 
+    /// What its turns have taken since the last heartbeat.
+    pub fn busy(&self) -> Duration {
+        self.busy
+    }
+
     pub fn is_saturated(&self) -> bool {
         !self.saturated_for.is_zero()
     }

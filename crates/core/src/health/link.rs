@@ -146,6 +146,14 @@ pub fn own_share(mut links: Vec<&LinkMonitor>, explained: Duration) -> (Duration
     (best().map(|link| link.round_trip().max(queue(link))).min().unwrap_or_default(), loss.cost())
 }
 
+/// The heartbeats' round trip, with all the queues that they met, within which the best third of these
+/// links stay. Slower ones may be the peers' fault.
+pub fn queued_round_trip(links: &[&LinkMonitor]) -> Option<Duration> {
+    let mut times: Vec<_> = links.iter().map(|link| link.round_trip).collect();
+    let rank = times.len().checked_sub(1)? / 3;
+    Some(*times.select_nth_unstable(rank).1)
+}
+
 /// What is kept at each heartbeat of an average over about this span.
 fn kept_for(span: Duration) -> f32 {
     1.0 - HEARTBEAT_INTERVAL.div_duration_f32(span)

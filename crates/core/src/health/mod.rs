@@ -20,6 +20,7 @@ mod judge;
 mod link;
 mod load;
 mod starvation;
+mod strain;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -36,6 +37,7 @@ use self::judge::{Judge, Norm};
 pub use self::link::LinkMonitor;
 use self::load::LoadMonitor;
 pub use self::starvation::{Starvation, Stutter};
+pub use self::strain::StrainMeter;
 use crate::store::DriveSample;
 use crate::tuning::{ANSWER_TIME, JITTER, STUCK_AFTER};
 
@@ -131,6 +133,7 @@ pub struct Monitor {
     judge: Judge,
     load: LoadMonitor,
     starvation: Starvation,
+    strain: StrainMeter,
     latency: Envelope,
     best_links: Envelope,
     /// See [`link::unrefuted_delay`]. It is not averaged, or a glitch would blind peers for seconds.
@@ -158,6 +161,7 @@ impl Monitor {
         let (flush, read) = self.drive.tick(elapsed, drive);
         // A write may wait for two flushes, and for a late shard before and after.
         self.flush.add(drive.flush);
+        let busy = self.cpu.busy();
         let own_queue = self.cpu.tick(elapsed);
         // A shard with a queue of its own also leaves in its sockets all that peers have credit for.
         let unread = if own_queue.is_zero() { Duration::ZERO } else { HICCUP };
@@ -166,8 +170,13 @@ impl Monitor {
         self.best_links.add(best.0 + best.1);
         self.unrefuted_delay = link::unrefuted_delay(peers);
         let telling = link::telling(peers, self.best_links.0);
+        let queued_round_trip = link::queued_round_trip(&telling);
         let (round_trip, loss) = link::own_share(telling, explained);
         let latency = Latency { round_trip, loss, cpu: lateness, flush, read };
+        if let Some(queued) = queued_round_trip {
+            let delay = Latency { round_trip: round_trip.max(queued), ..latency };
+            self.strain.tick(elapsed, busy, delay.total());
+        }
         self.latency.add(latency.total());
         self.jitter.add(latency.jitter().min(ANSWER_TIME + JITTER));
 
@@ -215,6 +224,11 @@ impl Monitor {
         if gap <= 2 * Envelope::RISE * latency {
             self.starvation.note_pause(node, gap, may_recur);
         }
+    }
+
+    /// Unlike a verdict, it includes the queues that the shard's own load makes.
+    pub fn strain_mut(&mut self) -> &mut StrainMeter {
+        &mut self.strain
     }
 
     pub fn hear(&mut self, hearsay: Hearsay) {

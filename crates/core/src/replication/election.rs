@@ -400,7 +400,7 @@ impl Election {
         self.hold_still(cx, group);
         // Both survivors notice at about the same time. If each backed the other they would split
         // the vote, so the better placed one answers by standing itself.
-        let is_healthy = cx.verdict() == Verdict::Healthy;
+        let is_healthy = group.is_fit_to_lead(cx);
         let ours =
             Rank::new(group.volume, group.me, group.log().last(), group.repaired, is_healthy);
         let theirs =

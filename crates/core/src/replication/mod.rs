@@ -20,9 +20,11 @@ mod reconfiguration;
 mod renewal;
 mod repair;
 mod target;
+mod tenure;
 mod vacancy;
 
-use baton_proto::admin::{Busy, Progress, Report, Served, Takeover};
+use baton_proto::activity::Busy;
+use baton_proto::admin::{Progress, Report, Served, Takeover};
 use baton_proto::peer::{Appended, Body, Patch, PeerMessage, Recall, Remembered};
 use baton_proto::relay::{Answer, Question};
 use baton_proto::{DiskId, Index, Position, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
@@ -37,6 +39,7 @@ use self::intake::Intake;
 use self::repair::Repair;
 use self::target::Target;
 pub use self::target::check;
+use self::tenure::Tenures;
 use self::vacancy::Vacancy;
 use crate::blocks::{Outcome, Role};
 use crate::context::{Caller, Context};
@@ -74,6 +77,7 @@ pub struct Replica {
     waited_in_doubt: bool,
     /// The entry that it had applied at the last report.
     reported: Index,
+    tenures: Tenures,
     /// All was well and idle at the last report, and nothing has happened since.
     pub is_at_rest: bool,
 }
@@ -101,6 +105,7 @@ impl Replica {
         let mut replica = Self {
             election: Election::new(cx, &group),
             reported: group.applied,
+            tenures: Tenures::default(),
             group,
             intake: Intake::default(),
             reinstatement: Reinstatement::default(),
@@ -473,12 +478,18 @@ impl Replica {
         }
         let applied =
             group.applied.saturating_sub(std::mem::replace(&mut self.reported, group.applied));
-        report.activity.add(Busy {
+        let busy = Busy {
             volume: group.volume,
-            requests: self.target.as_ref().map_or(0, |target| target.requests()),
             // One that is catching up has skipped most of them.
             writes: if group.repaired { applied.try_into().unwrap_or(u32::MAX) } else { 0 },
-        });
+            logged_bytes: baton_proto::Since(std::mem::take(&mut group.logged_bytes)),
+            ..self.target.as_ref().map(|target| target.served()).unwrap_or_default()
+        };
+        report.activity.add(busy);
+        let followed = || self.election.target(cx, group).map(|it| it.id);
+        if let Some(target) = self.target.as_ref().map(|_| group.me).or_else(followed) {
+            self.tenures.note_target(cx.now, target);
+        }
         let members = self.doubt.as_ref().map(|doubt| doubt.latest_members(cx, group));
         self.reinstatement.watch(cx, group, members.as_deref(), report);
         // Every creation and target transfer leaves a moment with no target, which is no cause for alarm.
@@ -487,7 +498,7 @@ impl Replica {
         let is_calm = match &mut self.target {
             Some(target) => {
                 target.watch_progress(cx, group);
-                target.add_to_report(cx, group, report)
+                target.add_to_report(cx, group, &self.tenures, report)
             }
             None => self.election.target(cx, group).is_some_and(|target| {
                 !self.vacancy.watch(cx, group, target.id) && group.log().weight() == 0

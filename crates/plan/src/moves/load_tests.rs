@@ -87,6 +87,26 @@ fn neither_one_very_busy_volume_nor_a_light_load_is_passed_around() {
 }
 
 #[test]
+fn a_slow_node_with_no_targets_gives_up_replicas_slowly_and_gets_no_work_for_evenness() {
+    let mut model = Model::new(12, 3);
+    (1..12).for_each(|node| model.node(node).other_work = 12_000);
+    model.node(0).work_max = 9000;
+    for index in 0..24 {
+        let volume = model.add([1 + index % 4 * 3, 2 + index % 4 * 3, 0].map(shard), 4);
+        model.set_load(volume, 0, 500);
+    }
+    model.run(POLICY.hold_down.as_secs() - 1);
+    assert_eq!((model.work(0), steps(&model)), (12_000, 0));
+    model.run(300);
+    assert!((8000..=9000).contains(&model.work(0)), "{}", model.work(0));
+    // Node 0 is by far the least busy, and has a replica of some of this one's volumes.
+    model.node(1).other_work = 24_000;
+    model.run(1000);
+    assert!(model.work(0) <= 9000, "{}", model.work(0));
+    assert_at_rest(&mut model);
+}
+
+#[test]
 fn a_burst_moves_nothing() {
     let mut model = fleet();
     let bursty = add_busy(&mut model, 12, 0, 0);

@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_proto::admin::{Activity, Busy, Zone};
+use baton_proto::activity::{Activity, Busy, Strain};
+use baton_proto::admin::Zone;
 use baton_proto::{Condition, Description, DiskId, Member, MemberRole, NodeId, Placement, RackId};
 use baton_proto::{ReplicaId, ShardId, State, Time, VolumeId};
 
@@ -36,6 +37,8 @@ pub struct Node {
     pub is_unwell: bool,
     /// Of its first shard, for volumes that are too many to model and too idle to move.
     pub other_work: u64,
+    /// With more work than this, its requests queue.
+    pub work_max: u64,
 }
 
 impl Node {
@@ -109,6 +112,7 @@ impl Model {
             ballast: 0,
             is_unwell: false,
             other_work: 0,
+            work_max: u64::MAX,
         };
         self.nodes.insert(id, node);
         self.unsettled = self.now;
@@ -165,10 +169,20 @@ impl Model {
                     volume,
                     requests,
                     writes: it.writes,
+                    ..Busy::default()
                 });
             }
         }
+        for (shard, activity) in &mut activities {
+            let is_queued = activity.work() > self.nodes[&shard.node.0].work_max;
+            let delay_us = if is_queued { 5000 } else { 500 };
+            activity.strain.0 = Some(Strain { until: self.now, delay_us, busy_percent: 0 });
+        }
         activities
+    }
+
+    pub fn work(&self, node: u64) -> u64 {
+        self.activities()[&shard(node)].work()
     }
 
     pub fn used(&self, node: u64) -> u64 {

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_plan::cluster::{Cluster, Mode, NodeState, Policy, ShardState};
+use baton_plan::headroom::Transfer;
 use baton_plan::moves::{Decision, Planner};
 use baton_plan::placement::Load;
 use baton_plan::room::Account;
@@ -100,6 +101,7 @@ impl Overview {
             (busy.requests, busy.writes) =
                 (busy.requests * weight as u32, busy.writes * weight as u32);
         }
+        activity.movable.0.iter_mut().for_each(|it| it.work *= weight as u32);
         let bases = report.bases().collect();
         ShardState {
             load,
@@ -145,6 +147,9 @@ impl Desk {
             picks.extend(planner.pick(page, &Vec::from_iter(listed.take(page.limit))));
         }
         due.extend(picks.into_iter().chain(planner.pick_busy()));
+        for Transfer { volume, to, .. } in planner.relieve() {
+            self.calls.make(Call::Ask(volume, Op::Transfer { to: Some(to) }));
+        }
     }
 }
 

@@ -89,6 +89,66 @@ fn a_shard_that_serves_every_volume_sheds_a_target() {
     });
 }
 
+/// Each node is the target of a third of the volumes, and the cluster is never calm.
+fn balance_by_headroom(world: &mut World) {
+    let policy = Policy { hold_down: Duration::MAX, ..UPKEEP.policy };
+    world.set_load(Load { pause: Some(ms(200)), ..Load::STEADY });
+    world.keep_up(Some(Upkeep { policy, request_weight: 1000, ..UPKEEP }));
+}
+
+fn evenly_served() -> Shape {
+    Shape { vms: vec![vec![[0, 1, 2], [1, 2, 0], [2, 0, 1]]; 6], ..shape() }
+}
+
+#[test]
+fn targets_leave_a_node_that_is_slower_but_not_sick_and_a_failover_does_not_bring_them_back() {
+    tell_in(&evenly_served(), |world| {
+        balance_by_headroom(world);
+        for to in world.everyone().into_iter().filter(|&it| it != TARGET) {
+            world.inflict(Fault::Lag { from: TARGET, to, by: ms(4) }, ms(20_000));
+        }
+        let histories =
+            |world: &World| Vec::from_iter(world.volumes().into_iter().map(|it| world.targets(it)));
+        let moved = |world: &World| histories(world).iter().filter(|it| it.len() > 1).count();
+        wait(world, ms(15_000), "half of its targets have left", |world| moved(world) >= 3)?;
+        assert!(histories(world).iter().all(|it| it.len() == 1 || it[0] == TARGET));
+        assert_stall(world, STALL_MAX);
+
+        // The survivors' logs are then equally long.
+        world.keep_up(None);
+        world.set_load(Load { pause: None, ..Load::STEADY });
+        world.run_for(ms(1000))?;
+        let heir =
+            histories(world).iter().find_map(|it| it.get(1).copied()).expect("one has moved");
+        world.inflict(Fault::Kill(heir), FOREVER);
+        world.run_for(ms(1000))?;
+        world.set_load(Load::STEADY);
+        world.run_for(ms(500))?;
+        let handed_over = histories(world).into_iter().filter(|it| it.starts_with(&[TARGET, heir]));
+        assert!(handed_over.into_iter().all(|it| it[2..] == [3 - heir]), "{:?}", histories(world));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_glitch_and_a_delay_that_goes_round_move_no_busy_target() {
+    tell_in(&evenly_served(), |world| {
+        balance_by_headroom(world);
+        world.run_for(ms(6000))?;
+        let everyone = world.everyone();
+        world.partition(&everyone, &everyone, ms(3000));
+        world.run_for(ms(4000))?;
+        for from in 0..3 {
+            for &to in everyone.iter().filter(|&&it| it != from) {
+                world.inflict(Fault::Lag { from, to, by: ms(4) }, ms(4000));
+            }
+            world.run_for(ms(4000))?;
+        }
+        assert!(changes(world).iter().all(|&it| it == 0), "{:?}", changes(world));
+        Ok(())
+    });
+}
+
 #[test]
 fn three_shards_that_have_every_busy_volume_give_replicas_to_idle_ones_in_their_racks() {
     let vms = vec![vec![[0, 1, 2], [1, 2, 0], [2, 0, 1]]; 2];

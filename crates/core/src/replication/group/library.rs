@@ -2,7 +2,6 @@
 
 use std::sync::LazyLock;
 
-use baton_proto::health::Verdict;
 use baton_proto::peer::{Appended, Body, Envelope, Round, VoteRequest};
 use baton_proto::{Entry, Epoch, Index, Member, MemberRole, Record, ReplicaId, Stamp, State};
 use baton_proto::{VolumeId, is_joint};
@@ -148,7 +147,7 @@ impl Group {
     }
 
     fn vote_request(&self, cx: &Context, round: Round, last: Stamp, committed: Stamp) -> Body {
-        let (repaired, healthy) = (self.repaired, cx.verdict() == Verdict::Healthy);
+        let (repaired, healthy) = (self.repaired, self.is_fit_to_lead(cx));
         Body::VoteRequest(VoteRequest { round, last, repaired, healthy, committed })
     }
 

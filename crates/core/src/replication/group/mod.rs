@@ -12,6 +12,7 @@ mod stream;
 
 use std::time::Duration;
 
+use baton_proto::health::Verdict;
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::Appended;
 use baton_proto::planted::{Bug, Tripwire};
@@ -63,12 +64,16 @@ pub struct Group {
     pub fate: Fate,
     /// Until then it lets the others elect a target without it.
     pub stands_aside_until: Time,
+    /// Until then it loses a tie in an election, since it was asked to hand the target over.
+    pub gives_way_until: Time,
     /// While it is in doubt: the longest log that it may have acknowledged. It backs no shorter one.
     pub recovery_point: Stamp,
     /// The sender of the message in hand, who may be a member too new for us to know.
     pub sender: Option<(ReplicaId, ShardId)>,
     /// The position that an acknowledgement must wait for.
     pub logged_at: Position,
+    /// The data of the writes that it has logged since the last report.
+    pub logged_bytes: u64,
     voted_at: Position,
     vote: Vote,
     alarm: Option<Time>,
@@ -109,9 +114,11 @@ impl Group {
             fill_stalled_since: None,
             fate: Fate::Lives,
             stands_aside_until: Time(0),
+            gives_way_until: Time(0),
             recovery_point: Stamp::default(),
             sender: None,
             logged_at: flushed_at,
+            logged_bytes: 0,
             voted_at: flushed_at,
             vote,
             alarm: None,
@@ -242,6 +249,11 @@ impl Group {
         let is_placed =
             |it: &Member| it.role == MemberRole::Voter && self.placed.contains(&it.shard);
         self.members.len() == REPLICAS && self.members.iter().all(is_placed)
+    }
+
+    /// Whether its shard is healthy, and it has not lately been asked to hand the target over.
+    pub fn is_fit_to_lead(&self, cx: &Context) -> bool {
+        cx.verdict() == Verdict::Healthy && cx.now >= self.gives_way_until
     }
 
     /// The other voters.
@@ -417,6 +429,7 @@ impl Group {
             }
             if let Record::Write { blocks, .. } = entry.record {
                 cx.note_request(self.volume, blocks.bytes());
+                self.logged_bytes += blocks.bytes() as u64;
                 cx.long_reads.note_other(cx.now, blocks.bytes());
             }
             self.logged_at = cx.store.append(self.volume, entry.clone());

@@ -223,7 +223,7 @@ impl Target {
         if let Some(Change::Promote(id)) = change
             && group.member(id).is_some_and(|it| it.role == MemberRole::Demoted)
             // A busy volume would be the first to miss the vote.
-            && self.requests == 0
+            && self.meter.served().requests == 0
             && !demoter.has_turn(cx, group)
         {
             return;

@@ -10,6 +10,7 @@ mod filled;
 mod followers;
 mod holds;
 mod members;
+mod meter;
 mod need;
 mod overwrites;
 mod pending;
@@ -23,6 +24,7 @@ mod writes;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use baton_proto::activity::Busy;
 use baton_proto::admin::Report;
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::{Body, Envelope, Patch};
@@ -37,11 +39,13 @@ use self::checks::has_seen;
 use self::filled::Filled;
 use self::followers::Followers;
 use self::members::Reshaping;
+use self::meter::Meter;
 use self::pending::{Pending, has_copy};
 use self::queries::{Queries, Question};
 use self::shortage::Shortage;
 use self::transfer::Transfer;
 use super::group::Group;
+use super::tenure::Tenures;
 use crate::context::{Caller, Context};
 use crate::flow::{Call, PathId, Sender};
 use crate::tuning::{JITTER, LASTING};
@@ -70,8 +74,7 @@ pub struct Target {
     dirty: bool,
     /// What its log holds of the shard's budget.
     charged_bytes: usize,
-    /// How many it has taken since the last report.
-    requests: u32,
+    meter: Meter,
 }
 
 impl Target {
@@ -97,7 +100,7 @@ impl Target {
             sender: Sender::new(PathId::OWN_DRIVE),
             dirty: false,
             charged_bytes: 0,
-            requests: 0,
+            meter: Meter::default(),
         }
     }
 
@@ -175,7 +178,7 @@ impl Target {
                 self.ask(cx, group, caller, Question::Refuse(Refusal::Fenced));
             }
             Op::Read { grant, blocks } => {
-                self.count_request(cx, group);
+                self.count_request(cx, group, blocks.bytes());
                 cx.stats.reads += 1;
                 cx.note_request(group.volume, blocks.bytes());
                 self.ask(cx, group, caller, Question::Read { grant, blocks });
@@ -319,6 +322,7 @@ impl Target {
             self.admit(cx, group);
             self.shed_if_stuck(cx, group);
         }
+        self.meter.note_held(cx.now, self.pending.count() + self.queries.count());
     }
 
     pub fn end_turn(&mut self, cx: &mut Context, group: &mut Group) {
@@ -335,9 +339,18 @@ impl Target {
     }
 
     /// Returns whether it is idle and has nothing to tell.
-    pub fn add_to_report(&mut self, cx: &Context, group: &mut Group, report: &mut Report) -> bool {
-        let is_idle = self.requests == 0 && self.charged_bytes == 0;
-        self.requests = 0;
+    pub fn add_to_report(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        tenures: &Tenures,
+        report: &mut Report,
+    ) -> bool {
+        let served = self.meter.take(cx.now);
+        cx.peers.strain_mut().note_served(served.requests, served.wait);
+        let heirs = || self.heirs(cx, group, tenures);
+        report.activity.add_movable(group.volume, served.lasting_work, heirs);
+        let is_idle = served.requests == 0 && self.charged_bytes == 0;
         if is_idle {
             group.free_buffers();
             self.pending.free_buffers();
@@ -366,9 +379,17 @@ impl Target {
         self.working
     }
 
-    /// Those that it has served since the last report.
-    pub fn requests(&self) -> u32 {
-        self.requests
+    /// Its part of the replica's work since the last report.
+    pub fn served(&self) -> Busy {
+        self.meter.served()
+    }
+
+    /// The followers to which balancing may pass its role.
+    fn heirs(&self, cx: &Context, group: &Group, tenures: &Tenures) -> Vec<ShardId> {
+        let is_heir = |it: &Member| {
+            it.id != group.me && it.is_new_voter() && tenures.may_pass_to(cx.now, it.id)
+        };
+        self.followers.current(cx, group).filter(is_heir).map(|it| it.shard).collect()
     }
 
     fn has_work(&self, group: &Group) -> bool {
@@ -395,8 +416,8 @@ impl Target {
             && record.grant().is_some_and(|grant| !group.state(cx).ownership.knows(grant))
     }
 
-    fn count_request(&mut self, cx: &mut Context, group: &mut Group) {
-        self.requests = self.requests.saturating_add(1);
+    fn count_request(&mut self, cx: &mut Context, group: &mut Group, sent_bytes: usize) {
+        self.meter.note_request(sent_bytes);
         self.leave_if_full(cx, group);
     }
 

@@ -43,6 +43,10 @@ impl Pending {
         self.waiting.len()
     }
 
+    pub fn count(&self) -> usize {
+        self.waiting.len() + self.proposed.len()
+    }
+
     pub fn note_proposed(&mut self, index: Index, caller: Caller) {
         assert!(self.proposed.back().is_none_or(|(last, _)| *last < index));
         self.proposed.push_back((index, caller));

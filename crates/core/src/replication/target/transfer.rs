@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use baton_proto::activity::COOL_DOWN;
 use baton_proto::health::Verdict;
 use baton_proto::peer::{Body, Space};
 use baton_proto::{Condition, Member, ReplicaId, ShardId, Time, is_quorum};
@@ -34,8 +35,9 @@ impl Target {
         to: Option<ShardId>,
     ) {
         let suits = |member: &Member, _: &Peer| to.is_none_or(|to| to == member.shard);
-        if !self.begin_transfer(cx, group, Some(caller), suits) {
-            group.route_here(cx, caller);
+        match self.begin_transfer(cx, group, Some(caller), suits) {
+            true => group.gives_way_until = cx.now + COOL_DOWN,
+            false => group.route_here(cx, caller),
         }
     }
 

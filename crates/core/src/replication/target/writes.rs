@@ -1,5 +1,6 @@
 //! Records on their way through the log: waiting for room, proposed, and acknowledged.
 
+use baton_proto::limits::REPLICAS;
 use baton_proto::{Answer, Outcome, Record, Refusal};
 
 use super::queries::Question;
@@ -18,7 +19,7 @@ impl Target {
         caller: Caller,
         record: Record,
     ) {
-        self.count_request(cx, group);
+        self.count_request(cx, group, (REPLICAS - 1) * record.weight());
         cx.stats.writes += 1;
         let record = edges::to_log(cx, group, record);
         let lack = self.shortage.lack(cx, group, &self.followers, &record);
