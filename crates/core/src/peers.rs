@@ -60,6 +60,8 @@ pub struct Peer {
     is_gone: bool,
     /// When it last ceased to be lost.
     found_at: Time,
+    /// When it was last heard while it counted as lost.
+    lost_until: Option<Time>,
     health: Health,
     /// When its space was last heard to become `Scarce`, or worse.
     filled_at: Option<Time>,
@@ -342,9 +344,13 @@ impl Peers {
         if let Some(old) = previous {
             self.punctuality.note(now, (now - old.arrived).saturating_sub(HEARTBEAT_INTERVAL));
             let latency = Duration::from_micros(heartbeat.latency_us.into());
-            let was_lost = old_life == Some(life) && old_touch == Touch::Lost;
-            let may_recur = was_lost || heartbeat.is_overloaded;
+            if old_life == Some(life) && old_touch == Touch::Lost {
+                peer.lost_until = Some(now);
+            }
+            // A heartbeat that was made just before a pause leaves only after it, and the next has the gap.
             let gap = heard.sent - old.sent;
+            let was_lost = peer.lost_until.is_some_and(|at| now - at < gap);
+            let may_recur = was_lost || heartbeat.is_overloaded;
             self.monitor.note_gap(shard.node, gap, latency, may_recur);
             // One that is late only through its own work would take that along to the next target.
             let is_busy = heartbeat.is_overloaded && !heartbeat.verdict.is_slow();
@@ -573,5 +579,33 @@ mod tests {
             DriveSample::default(),
         );
         assert_eq!(peers.touch(shard), Touch::Lost);
+    }
+
+    /// T261.
+    #[test]
+    fn a_pause_is_remembered_wherever_in_its_turn_the_peer_was_stopped() {
+        let (shard, boot, disk) = (ShardId { node: NodeId(1), index: 0 }, BootId(1), DiskId(1));
+        let at = |heartbeats: u32| Time(0) + heartbeats * HEARTBEAT_INTERVAL;
+        for has_unsent in [false, true] {
+            let mut peers = Peers::default();
+            let hear = |peers: &mut Peers, now, sent, latency: Duration| {
+                let latency_us = latency.as_micros() as u32;
+                let heartbeat = Heartbeat { boot, disk, sent, latency_us, ..Heartbeat::default() };
+                let echo = Echo { boot, disk, sent, arrived: sent, mark: None };
+                peers.hear(now, shard, &heartbeat, Some(&echo));
+            };
+            for beat in 1..=40 {
+                if beat < 20 {
+                    hear(&mut peers, at(beat), at(beat), Duration::ZERO);
+                }
+                peers.tick(at(beat), NodeId(0), Duration::ZERO, DriveSample::default());
+            }
+            assert_eq!(peers.touch(shard), Touch::Lost);
+            if has_unsent {
+                hear(&mut peers, at(40), at(20), Duration::ZERO);
+            }
+            hear(&mut peers, at(40) + JITTER, at(40), HICCUP);
+            assert_eq!(peers.monitor().starvation().leeway(shard.node), Some(SLACK_MAX));
+        }
     }
 }
