@@ -460,6 +460,6 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [T172](bugs/T172-a-voter-that-missed-a-demotion-holds-up-a-reboot.md),
   [T173](bugs/T173-a-write-off-and-a-reboot-wait-for-each-other.md),
   [T200](bugs/T200-one-pause-slows-every-failover.md), [T201](bugs/T201-a-dead-node-is-dialled-for-ever.md),
-  [T215](bugs/T215-a-lossy-follower-holds-writes.md), [T220](bugs/T220-a-long-shortage-of-cpu.md), [T260](bugs/T260-a-rack-lost-in-a-starved-and-lossy-fleet.md).
+  [T215](bugs/T215-a-lossy-follower-holds-writes.md), [T220](bugs/T220-a-long-shortage-of-cpu.md), [T260](bugs/T260-a-rack-lost-in-a-starved-and-lossy-fleet.md), [T261](bugs/T261-a-pause-that-nobody-remembers.md).
   [T215](bugs/T215-a-lossy-follower-holds-writes.md), [T220](bugs/T220-a-long-shortage-of-cpu.md),
   [T230](bugs/T230-a-reboot-beside-a-node-with-one-drive-left.md).

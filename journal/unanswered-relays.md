@@ -42,7 +42,17 @@ On real processes, `peak-silences.toml` ran three times at 5cb2768c, in memory o
 
 ## What went wrong
 
-A pause of 40 ms stalls some request for three times as long. That was not traced. The likely cause is the redial, which now falls just before the node wakes. It is answered in time, and replaces a connection that still has messages in it.
+A pause of 40 ms stalled some request for three or four times as long. The redial falls just before the node wakes. It is answered in time, and replaces a connection that still has appends in it.
+Nothing told the targets, so they probed only 100 to 150 ms later. Each row is one run with two pauses.
+
+| | Longest stall, ms |
+| --- | --- |
+| As it was | 170, 170 |
+| The redial is dropped if the old connection has brought anything since | 167, 170. The handshake's answer leaves in the same turn as the node's first words, and ahead of them |
+| **A target probes as soon as a connection has been replaced** | **50, 54** |
+| Both | 53, 54 |
+
+Only the probe was kept. It mends any other reset too.
 
 A node that stops for 55 to 120 ms out of a very clear sky now loses its busy targets, once. That pause then ends the short wait for 5 to 10 s.
 

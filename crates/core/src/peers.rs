@@ -99,6 +99,8 @@ pub struct Peer {
     spared_until: Time,
     /// When it was dialled anew for being mute.
     redialled_at: Option<Time>,
+    /// When its connection last came up. What was sent before then may be lost.
+    connected_at: Time,
 }
 
 impl Peer {
@@ -121,6 +123,10 @@ impl Peer {
 
     pub fn found_at(&self) -> Time {
         self.found_at
+    }
+
+    pub fn connected_at(&self) -> Time {
+        self.connected_at
     }
 
     pub fn health(&self) -> Health {
@@ -245,7 +251,7 @@ impl Peers {
         self.get(shard).map_or(Touch::Lost, |peer| peer.touch)
     }
 
-    /// The peers that have been lost, found or restarted, or have filled, since the last call.
+    /// The peers that have been lost, found, reconnected or restarted, or have filled, since the last call.
     pub fn take_changed(&mut self) -> Vec<ShardId> {
         std::mem::take(&mut self.changed)
     }
@@ -424,6 +430,14 @@ impl Peers {
     /// What we have sent to it since this was last asked.
     pub fn take_segments(&mut self, shard: ShardId) -> Segments {
         self.peers.get_mut(&shard).map(|peer| peer.link.take_untold()).unwrap_or_default()
+    }
+
+    /// It has a new connection. If it was lost meanwhile, the replicas hear of that once it is found.
+    pub fn connected(&mut self, now: Time, shard: ShardId) {
+        if let Some(peer) = self.peers.get_mut(&shard) {
+            peer.connected_at = now;
+            self.changed.extend((peer.touch != Touch::Lost).then_some(shard));
+        }
     }
 
     /// Its process is gone, so there is no need to wait out the silence.

@@ -63,6 +63,23 @@ fn no_pause_of_40_ms_moves_a_target() -> Verdict {
 }
 
 #[test]
+fn writes_that_were_lost_with_their_connections_are_sent_again_at_once() -> Verdict {
+    let mut fleet = Fleet::new(0)?;
+    for at in 0..NODES {
+        fleet.world.filter_messages(move |from, to, _| from != at || to >= NODES);
+        fleet.write_for(ms(10))?;
+        fleet.world.filter_messages(|_, _, _| true);
+        for peer in (0..NODES).filter(|&it| it != at) {
+            fleet.world.inflict(Fault::Reset { at, peer }, Duration::ZERO);
+        }
+        fleet.write_for(ms(210))?;
+    }
+    fleet.assert_only_slowed(&[]);
+    assert!(fleet.longest_wait <= STALL_MAX, "a write waited for {:?}", fleet.longest_wait);
+    Ok(())
+}
+
+#[test]
 fn no_short_glitch_of_a_node_and_none_of_everything_moves_a_target() -> Verdict {
     let mut fleet = Fleet::new(0)?;
     for span in [10, 20, 30].map(ms) {

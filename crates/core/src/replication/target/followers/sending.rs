@@ -19,7 +19,9 @@ impl Follower {
         let again = self.probed_at + backoff(ANSWER_TIME, self.probes.saturating_sub(1));
         let lacks_entries = self.progress(group).matched < group.log().last().index;
         let lacks_news = self.applied < group.committed() || self.floor_told < group.floor;
-        if lacks_entries || self.life != peer.life() {
+        if lacks_entries && self.waited_since.max(self.probed_at) < peer.connected_at() {
+            Some(peer.connected_at())
+        } else if lacks_entries || self.life != peer.life() {
             // On a congested path, the wait is no sign of a loss.
             let tries = if cx.scheduler().is_congested(self.sender.path()) { u32::MAX } else { 0 };
             Some(again.max(self.waited_since + backoff(ANSWER_TIME, tries)))
