@@ -1550,3 +1550,9 @@ Model-reviewed: as strict with no zones, where each old rule reduces to what it 
 | Test | What it does now | Review |
 | --- | --- | --- |
 | `a_guest_moves_a_hundred_times`, `a_guest_grows_and_moves_there_and_back…` | Its check of the page cache [was blind](vhost-user-blk.md#figures). The guest now checks a buffer of direct reads, and two moves in three copy all memory while it runs. The faults come when they did. | Model-reviewed: stricter on the log of reads, and the checks of the disks are the same. The buffer is filled again after each fault, so pages that a dying agent leaves unlogged are still seen only by the scripted guests. No move now ends within moments of its fault. |
+
+## A set-up that counted on three quick steps
+
+| Test | Change | Review |
+| --- | --- | --- |
+| `an_answer_from_before_a_forgotten_acknowledgement…` | Its seed 0 failed once reconnections changed the dice; seeds 1 to 39 passed. Node 1's acknowledgement had not reached the target within the story's 3 ms, so there was none to forget, and the write waited for the hung drive. The set-up now allows 10 ms. The later cut, the limit and the checks are at the same times as before. | Model-reviewed: as strict. The test was wrong: its story needs the acknowledgement to have arrived. The old disk returns 7 ms later, still long before the write reaches node 2, and the checks are the same. |
