@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. No answer is wrong. It is the tail of [T41](T41-half-the-cpu-at-the-peak.md).
+Fixed. No answer was wrong. It was the tail of [T41](T41-half-the-cpu-at-the-peak.md).
 
 ## How it showed
 
@@ -22,13 +22,24 @@ Twelve of those seeds ran at bca39853 too, chosen mostly for having failed. Thre
 
 ## Cause
 
-It is known only in part. In all three runs, the longest wait rises to about 7 s within 20 s, and the busiest volumes come to have all 32 of their writes with the agent.
-A few volumes of one saturated target then have their oldest write unanswered for 4 to 6 s more. What the target waits for meanwhile was not traced.
+A host went around a target that was only busy. A saturated shard's turn outlasts the 400 ms after which its path counts as stalled. A follower that was busier still then delivered the target's answer to an old `Locate`.
+The target had been heard directly since it gave that answer, but the host took the follower for the better way. It sent the disk's 32 writes again through the follower, and once more when the target's turn ended.
+
+A copy that comes by another way is logged again, since the first one's answer may not get back. In the traced seed, one volume's log so had two entries or more for each write, and each needed a turn on the saturated paths.
+The copies also lengthened both nodes' turns, from 0.7 s to as much as 1.8, which made more hosts do the same.
 
 ## Fix
 
-None yet. Two more constants tuned on these seeds would only hide it again. Judge a fix on some fifty seeds.
+Only a round of `Locate` that began after the target was last heard [races with its path](../../crates/core/src/agent/route.rs). No constant has changed.
+
+| | Seeds | The longest wait, s | Over 10 s | Seeds that moved a target |
+| --- | --- | --- | --- | --- |
+| Before | 0 to 15 | 6.4 to 22.4 | 5 | 2 |
+| After | 0 to 15 | 6.4 to 8.7 | None | None |
+| After | 16 to 45 | 6.3 to 9.3 | None | 1, with one target |
+
+The margin is still small. That one move was not traced.
 
 ## Tests
 
-`no_queue_stands_still_late_in_a_long_shortage_of_cpu` runs seed 26, and is expected to fail. It waits for 11.3 s at both of those commits. Seed 2 no longer shows it, and T41's test has its six seeds again, with the same limits.
+`a_busy_target_is_not_gone_around_on_a_word_that_is_older_than_its_last`. `no_queue_stands_still_late_in_a_long_shortage_of_cpu` has lost its mark.

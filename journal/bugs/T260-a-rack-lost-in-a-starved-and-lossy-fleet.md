@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. No answer is wrong, and only the lost rack's targets move.
+No seed that has been run shows it now, but **nothing was found that gives this story a margin.** No answer is wrong, and only the lost rack's targets move.
 
 ## How it showed
 
@@ -13,15 +13,29 @@ Changes to the store and to silences altered what the seeds do, and seed 0 of th
 | --- | --- |
 | bca39853: 8.0, 7.4, 5.6, 7.9, 8.1, 7.6, 8.0, 9.7 | 7.8 |
 | cc6224a4: 10.2, 8.2, 5.9, 8.8, 8.5, 8.8, 7.4, 7.1 | 8.1 |
+| With the fix of [T220](T220-a-long-shortage-of-cpu.md): 6.9, 7.5, 8.0, 9.3, 8.9, 7.9, 7.1, 7.8 | 7.9 |
+| Its seeds 8 to 15: 7.5, 7.0, 7.6, 8.2, 7.4, 9.3, 9.9, 5.7 | 7.8 |
+
+These means are alike, so it was no regression.
 
 ## Cause
 
-It was not traced. The story has always come near the limit. Six of the eight seeds wait longer than before, so a small real increase is not ruled out.
+Three seeds were traced. In each the write was the distant host's, and its wait was a sum:
 
-## Fix
+| Seconds | Spent |
+| --- | --- |
+| About 2 to 3 | In the disk's queue before the cut, behind the narrow link |
+| About 2 | Until the followers lost the target. A starved fleet [waits that long](../remembering-starvation.md) |
+| 1 to 2 | Until both had heard each other for long enough to vote, and the election |
+| 1.3 to 3 | From the new target's announcement to the first resent write. All of the host's orphaned disks resend their whole queues on that link at once |
 
-None yet. Judge one on some fifty seeds.
+## What was tried
+
+A disk resent only what its credit covered, so that every disk's oldest write would go first, and orphans looked for a steady voter five times as often. That was worse: 8.2 to 12.8 s, with a mean of 9.6, and five of sixteen seeds over 10.
+The likely reason is that the rest of the queue then took several round trips of the full link.
+
+The two waits in the middle are what keeps such a fleet's targets in place.
 
 ## Tests
 
-`no_write_outlasts_the_promise_when_a_starved_and_lossy_fleet_loses_a_rack` runs seed 0, and is expected to fail. The first test has seeds 1 to 3, with the same limits.
+`no_write_outlasts_the_promise_when_a_starved_and_lossy_fleet_loses_a_rack` runs seed 0, and has lost its mark. The first test has seeds 1 to 3, with the same limits.

@@ -90,6 +90,25 @@ fn a_silent_target_is_reached_through_another_replica_until_it_is_heard_again() 
     assert_eq!(story.payloads(), ["n1: v1 write#1 0+1"]);
 }
 
+/// T220.
+#[test]
+fn a_busy_target_is_not_gone_around_on_a_word_that_is_older_than_its_last() {
+    let mut story = Story::owner(1);
+    story.alive = vec![2, 3];
+    story.write(1, 0, 4 * KIB, 1);
+    story.wait_ms(15);
+    let (follower, locate) = story.lose_all().pop().unwrap();
+    assert_eq!(locate.op, Op::Locate);
+    story.wait_ms(1);
+    story.receive(shard(1), Message::Pong);
+
+    // The target is in another long turn when a slow follower passes its answer on.
+    story.wait_ms(100);
+    story.deliver(follower, &locate);
+    story.wait_ms(100);
+    assert_eq!(story.payloads(), NOTHING);
+}
+
 #[test]
 fn a_target_that_no_path_reaches_is_sent_nothing_twice() {
     let mut story = Story::owner(1);
