@@ -125,6 +125,11 @@ impl Peer {
         self.found_at
     }
 
+    /// When a host's request was first relayed to it, if it has said nothing since.
+    pub fn unanswered_since(&self) -> Option<Time> {
+        self.owes_answer().then_some(self.relayed_at)
+    }
+
     pub fn connected_at(&self) -> Time {
         self.connected_at
     }

@@ -24,6 +24,8 @@ use crate::tuning::{ELECTION_TIME, HOLD_DOWN_MAX, JITTER, LASTING, RECENT, STUCK
 
 /// The most that an election or a transfer is allowed for slow drives and distant voters.
 pub const SLOWNESS_MAX: Duration = Duration::from_secs(4);
+/// The elections of the volumes that hosts wait for begin within this, and the others after it.
+const RUSH: Duration = JITTER.saturating_mul(3);
 
 /// The target that we last heard from.
 #[derive(Clone, Copy, PartialEq)]
@@ -144,6 +146,8 @@ pub struct Election {
     still_until: Time,
     /// When there was last an entry or a request.
     active_at: Option<Time>,
+    /// When a host first turned to us, since the target last spoke.
+    asked_at: Option<Time>,
     stand_at: Option<Time>,
     /// Until then an election is under way, ours or one that we back, and we start no other.
     patient_until: Time,
@@ -293,6 +297,20 @@ impl Election {
         }
     }
 
+    /// One that a host waits for goes ahead of those.
+    pub fn note_request(&mut self, now: Time) {
+        self.asked_at.get_or_insert(now);
+        self.note_activity(now);
+    }
+
+    /// How long after the loss of its target the volume lets others go first. Elections that all begin at
+    /// once all end late, so they go in the order in which their hosts began to wait.
+    fn precedence(&self, cx: &Context) -> Duration {
+        let Some(asked_at) = self.asked_at else { return RUSH };
+        let first = self.followed.and_then(|it| cx.peers.get(it.shard)?.unanswered_since());
+        first.map_or(Duration::ZERO, |first| RUSH.min((asked_at - first) / 3))
+    }
+
     /// Something has changed among the peers, so a failed try is worth repeating soon.
     pub fn reset_backoff(&mut self) {
         (self.tries, self.stand_at) = (0, None);
@@ -343,12 +361,13 @@ impl Election {
             return;
         }
         let idle = self.active_at.map(|at| cx.now - at).filter(|idle| *idle < RECENT);
+        let earliest = self.orphaned_at.unwrap_or(cx.now) + self.precedence(cx);
         let choose = || match idle {
             _ if group.epoch() == Epoch(0) => cx.now,
             // The latest used go first. A host that waits asks more often than `SILENCE`.
             Some(idle) => {
-                cx.now
-                    + ELECTION_TIME.mul_f32(idle.saturating_sub(SILENCE).div_duration_f32(RECENT))
+                let staleness = idle.saturating_sub(SILENCE).div_duration_f32(RECENT);
+                earliest.max(cx.now + ELECTION_TIME.mul_f32(staleness))
             }
             None => cx.jittered(HEARTBEAT_INTERVAL..=ELECTION_TIME),
         };

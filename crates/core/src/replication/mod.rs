@@ -169,7 +169,7 @@ impl Replica {
             target.handle_request(cx, &mut self.group, caller, request);
             return self.settle(cx);
         }
-        self.election.note_activity(cx.now);
+        self.election.note_request(cx.now);
         match self.election.target(cx, &self.group) {
             Some(target) if may_relay(caller, &request) => {
                 cx.stats.relayed += 1;
