@@ -22,6 +22,7 @@ mod withdrawal;
 mod writes;
 
 use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 use baton_proto::activity::Busy;
@@ -33,6 +34,7 @@ use baton_proto::{
     Answer, Epoch, Index, Member, Message, Op, Party, Record, Refusal, ReplicaId, Request, ShardId,
     Time,
 };
+use rustc_hash::FxBuildHasher;
 
 pub use self::checks::check;
 use self::checks::has_seen;
@@ -48,7 +50,7 @@ use super::group::Group;
 use super::tenure::Tenures;
 use crate::context::{Caller, Context};
 use crate::flow::{Call, PathId, Sender};
-use crate::tuning::{JITTER, LASTING};
+use crate::tuning::{ELECTION_TIME, JITTER, LASTING};
 
 pub struct Target {
     epoch: Epoch,
@@ -260,9 +262,14 @@ impl Target {
             self.followers.reset_backoff();
             self.reshaping.due = true;
             self.followers.review_soon();
-            // One that nobody waits for makes way for the elections that a lost shard causes.
+            // One that nobody waits for makes way for the elections that a lost shard causes. Nor do
+            // thousands catch a returning shard up in the same few turns.
             match self.working && !self.has_work(group) && self.transfer.is_none() {
-                true => group.wake_after(cx, 2 * JITTER),
+                true => {
+                    let lot = FxBuildHasher.hash_one(group.volume) % 256;
+                    let at = cx.now + 2 * JITTER + ELECTION_TIME * lot as u32 / 256;
+                    group.wake_by(cx, at);
+                }
                 false => group.wake_now(cx),
             }
         }
