@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::chunk::{PackedChunk, StoredChunk};
 use super::delta::Slot;
+use super::missing_blocks::MissingPart;
 use super::page::PagePointer;
 use super::volume::{Loss, Replica};
 use crate::bits::Bits;
@@ -194,4 +195,6 @@ pub enum Image {
     PackedChunk(VolumeId, RowId, Box<PackedChunk>),
     /// From version 21.
     ScrubPlace(ExtentKey),
+    /// From version 21.
+    Missing(VolumeId, MissingPart),
 }

@@ -1,13 +1,13 @@
 //! One volume's [masks](Mask), by extent. They stay in memory and in checkpoints until their blocks are
 //! written again, so they take no room but what a scattered trim does.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use baton_proto::{Extent, Index, Mask};
 use roaring::RoaringBitmap;
 
+use super::by_extent::ByExtent;
 use crate::bits::Bits;
 
 /// About what a mask takes in a checkpoint, and what each extent that has any adds.
@@ -17,13 +17,13 @@ const EXTENT_IMAGE_BYTES: u64 = 24;
 #[derive(Clone, Default)]
 pub struct Masks {
     /// Each list is in order, and none is empty.
-    extents: BTreeMap<Extent, Arc<[Mask]>>,
-    count: u64,
+    extents: ByExtent<Extent, Arc<[Mask]>>,
+    image_bytes: u64,
 }
 
 impl Masks {
     pub fn of(&self, extent: Extent) -> &[Mask] {
-        self.extents.get(&extent).map_or(&[], |it| it)
+        self.extents.get(extent).map_or(&[], |it| it)
     }
 
     /// Those of the extent's blocks that have a mask of one of these versions.
@@ -35,16 +35,17 @@ impl Masks {
     /// Those of these extents that have one.
     pub fn extents(&self, range: Range<Extent>, versions: &Range<Index>) -> RoaringBitmap {
         let has_any = |masks: &[Mask]| masks.iter().any(|it| versions.contains(&it.version));
-        self.extents.range(range).filter(|it| has_any(it.1)).map(|it| *it.0).collect()
+        let within = self.extents.iter_from(range.start).take_while(|it| *it.0 < range.end);
+        within.filter(|it| has_any(it.1)).map(|it| *it.0).collect()
     }
 
     /// The highest.
     pub fn version(&self) -> Option<Index> {
-        self.extents.values().flat_map(|masks| masks.iter().map(|it| it.version)).max()
+        self.extents.iter().flat_map(|(_, masks)| masks.iter().map(|it| it.version)).max()
     }
 
     pub fn image_bytes(&self) -> u64 {
-        MASK_IMAGE_BYTES * self.count + EXTENT_IMAGE_BYTES * self.extents.len() as u64
+        self.image_bytes
     }
 
     /// A mask goes once later ones have all of its sectors, unless one of the `bounds` lies between.
@@ -79,16 +80,21 @@ impl Masks {
 
     /// `masks` are in order.
     pub fn set(&mut self, extent: Extent, masks: Vec<Mask>) {
-        self.count = self.count - self.of(extent).len() as u64 + masks.len() as u64;
+        self.image_bytes = self.image_bytes - image_bytes(self.of(extent)) + image_bytes(&masks);
         match masks.is_empty() {
-            true => self.extents.remove(&extent),
+            true => self.extents.remove(extent),
             false => self.extents.insert(extent, masks.into()),
         };
     }
 
     pub fn into_extents(self) -> impl Iterator<Item = (Extent, Vec<Mask>)> {
-        self.extents.into_iter().map(|(extent, masks)| (extent, masks.to_vec()))
+        self.extents.into_entries().map(|(extent, masks)| (extent, masks.to_vec()))
     }
+}
+
+/// Of one extent's.
+fn image_bytes(masks: &[Mask]) -> u64 {
+    MASK_IMAGE_BYTES * masks.len() as u64 + EXTENT_IMAGE_BYTES * u64::from(!masks.is_empty())
 }
 
 #[cfg(test)]

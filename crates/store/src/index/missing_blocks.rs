@@ -1,6 +1,5 @@
 //! What a replica lacks: gaps in its extents' histories, and damaged blocks.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use baton_proto::peer::Gaps;
@@ -8,16 +7,20 @@ use baton_proto::{Extent, Index, union};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use super::by_extent::ByExtent;
 use crate::bits::Bits;
 use crate::layout::{BOTTOM, Layer, RowId};
+
+/// The most entries of each list that one record of a checkpoint has.
+const PART_ENTRIES: usize = 64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MissingBlocks {
     /// Gaps that many extents share, as after a catch-up. They cost a bit for each.
     shared: Vec<(Range<Index>, RoaringBitmap)>,
     /// Gaps of single extents, on top of those.
-    single: BTreeMap<Extent, Gaps>,
-    damaged: BTreeMap<(Extent, Layer), Bits>,
+    single: ByExtent<Extent, Gaps>,
+    damaged: ByExtent<(Extent, Layer), Bits>,
     /// Every extent that any of the above names.
     extents: RoaringBitmap,
     /// The version of the volume's origin, and extents with a gap of that version alone. The origin
@@ -26,7 +29,30 @@ pub struct MissingBlocks {
     unfilled: RoaringBitmap,
 }
 
+/// Some entries of the two lists that can grow with the volume, as they do when a drive is lost.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MissingPart {
+    gaps: Vec<(Extent, Gaps)>,
+    damaged: Vec<((Extent, Layer), Bits)>,
+}
+
 impl MissingBlocks {
+    /// For a checkpoint's frozen copy. It is whole again once each part has been [added](Self::add_part).
+    pub fn take_parts(&mut self) -> impl Iterator<Item = MissingPart> + use<> {
+        let mut gaps = std::mem::take(&mut self.single).into_entries();
+        let mut damaged = std::mem::take(&mut self.damaged).into_entries();
+        let parts = std::iter::repeat_with(move || MissingPart {
+            gaps: gaps.by_ref().take(PART_ENTRIES).collect(),
+            damaged: damaged.by_ref().take(PART_ENTRIES).collect(),
+        });
+        parts.take_while(|it| !(it.gaps.is_empty() && it.damaged.is_empty()))
+    }
+
+    pub fn add_part(&mut self, MissingPart { gaps, damaged }: MissingPart) {
+        gaps.into_iter().for_each(|(extent, gaps)| _ = self.single.insert(extent, gaps));
+        damaged.into_iter().for_each(|(row, blocks)| _ = self.damaged.insert(row, blocks));
+    }
+
     pub fn extents(&self) -> &RoaringBitmap {
         &self.extents
     }
@@ -41,7 +67,8 @@ impl MissingBlocks {
 
     /// `None` if any block is damaged. Extents that are only unfilled don't count.
     pub fn gaps_end(&self) -> Option<Index> {
-        let gaps = self.shared.iter().map(|(gap, _)| gap).chain(self.single.values().flatten());
+        let single = self.single.iter().flat_map(|(_, gaps)| gaps);
+        let gaps = self.shared.iter().map(|(gap, _)| gap).chain(single);
         self.damaged.is_empty().then(|| gaps.map(|gap| gap.end).max().unwrap_or(0))
     }
 
@@ -51,21 +78,21 @@ impl MissingBlocks {
             return Gaps::from_iter(unfilled);
         }
         let shared = self.shared.iter().filter(|(_, extents)| extents.contains(extent));
-        let single = self.single.get(&extent).into_iter().flatten();
+        let single = self.single.get(extent).into_iter().flatten();
         union(shared.map(|(gap, _)| gap).chain(single).cloned().chain(unfilled).collect())
     }
 
     pub fn damaged(&self, row: RowId) -> Bits {
-        self.damaged.get(&(row.extent(), row.layer())).copied().unwrap_or_default()
+        self.damaged.get((row.extent(), row.layer())).copied().unwrap_or_default()
     }
 
     pub fn damaged_in_any_layer(&self, extent: Extent) -> Bits {
-        let rows = self.damaged.range((extent, BOTTOM)..=(extent, Layer::MAX));
+        let rows = self.damaged.iter_from((extent, BOTTOM)).take_while(|(row, _)| row.0 == extent);
         rows.fold(Bits::NONE, |all, (_, blocks)| all | *blocks)
     }
 
     pub fn next_damaged(&self, from: Extent) -> Option<Extent> {
-        self.damaged.range((from, BOTTOM)..).next().map(|((extent, _), _)| *extent)
+        self.damaged.iter_from((from, BOTTOM)).next().map(|((extent, _), _)| *extent)
     }
 
     /// What an origin that is gone has left unfilled must come from the other replicas.
@@ -91,7 +118,7 @@ impl MissingBlocks {
             extents.remove(extent);
             !extents.is_empty()
         });
-        self.single.remove(&extent);
+        self.single.remove(extent);
         self.unfilled.remove(extent);
         match &gaps[..] {
             [] => {}
@@ -117,7 +144,7 @@ impl MissingBlocks {
     pub fn set_damaged(&mut self, row: RowId, blocks: Bits) {
         let key @ (extent, _) = (row.extent(), row.layer());
         let before = match blocks.is_empty() {
-            true => self.damaged.remove(&key),
+            true => self.damaged.remove(key),
             false => self.damaged.insert(key, blocks),
         };
         if before.unwrap_or_default() != blocks {
@@ -127,14 +154,14 @@ impl MissingBlocks {
 
     /// This layer is gone, and so are all higher ones.
     pub fn forget_damage_from(&mut self, lowest: Layer) {
-        let gone = self.damaged.extract_if(.., |(_, layer), _| *layer >= lowest);
-        Vec::from_iter(gone.map(|((extent, _), _)| extent))
-            .into_iter()
-            .for_each(|it| self.review(it));
+        let gone = self.damaged.iter().map(|(row, _)| *row).filter(|(_, layer)| *layer >= lowest);
+        for (extent, layer) in Vec::from_iter(gone) {
+            self.set_damaged(RowId::new(layer, extent), Bits::NONE);
+        }
     }
 
     fn review(&mut self, extent: Extent) {
-        let is_incomplete = self.single.contains_key(&extent)
+        let is_incomplete = self.single.get(extent).is_some()
             || self.shared.iter().any(|(_, extents)| extents.contains(extent))
             || !self.damaged_in_any_layer(extent).is_empty();
         if is_incomplete {

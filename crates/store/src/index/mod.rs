@@ -2,6 +2,7 @@
 //! so a live call and a replay go the same way: through [`Index::make`].
 
 mod bases;
+mod by_extent;
 mod change;
 mod chunk;
 mod chunks;
@@ -275,11 +276,18 @@ impl Index {
         let (tombstones, drives) = (tombstones.into_iter().collect(), drives.into_iter().collect());
         let volumes = ids.into_iter().flat_map(move |id| {
             let volume = volumes.remove(&id).expect("each id has a volume");
-            let (replica, map, masks) = Arc::unwrap_or_clone(volume).into_parts();
+            let (mut replica, map, masks) = Arc::unwrap_or_clone(volume).into_parts();
+            let missing =
+                (version >= Version::SLICED_WALKS).then(|| replica.missing_blocks.take_parts());
+            let missing = missing.into_iter().flatten().map(move |part| Image::Missing(id, part));
             let chunks =
                 map.into_chunks().map(move |(number, chunk)| chunk.to_image(id, number, version));
             let masks = masks.into_extents().map(move |(extent, it)| Image::Masks(id, extent, it));
-            [Image::Volume(id, Box::new(replica))].into_iter().chain(chunks).chain(masks)
+            [Image::Volume(id, Box::new(replica))]
+                .into_iter()
+                .chain(missing)
+                .chain(chunks)
+                .chain(masks)
         });
         let place = (scrub_place != ExtentKey::default()).then_some(Image::ScrubPlace(scrub_place));
         [Image::Shard { notes, tombstones, drives }].into_iter().chain(place).chain(volumes)
@@ -302,6 +310,7 @@ impl Index {
                 self.edit(id, |it| it.add_chunk(number, (*chunk).into()));
             }
             Image::Masks(id, extent, masks) => _ = self.edit(id, |it| it.load_masks(extent, masks)),
+            Image::Missing(id, part) => _ = self.edit(id, |it| it.load_missing(part)),
             Image::ScrubPlace(key) => self.scrub_place = key,
             Image::End(_) => {}
         }

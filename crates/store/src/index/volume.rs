@@ -39,7 +39,7 @@ use super::extent::{ExtentMut, ExtentRef};
 use super::layers::Layers;
 use super::map::Map;
 use super::masks::Masks;
-use super::missing_blocks::MissingBlocks;
+use super::missing_blocks::{MissingBlocks, MissingPart};
 use super::packing::ones;
 use super::page::{Page, PagePointer};
 use super::tally::Tally;
@@ -584,6 +584,10 @@ impl Volume {
 
     pub fn set_verified(&mut self, row: RowId) {
         self.replica.unverified.remove(row.0);
+    }
+
+    pub fn load_missing(&mut self, part: MissingPart) {
+        self.replica.missing_blocks.add_part(part);
     }
 
     pub fn add_chunk(&mut self, first: RowId, chunk: Chunk) {

@@ -88,6 +88,29 @@ fn a_write_off_takes_many_turns_and_the_drive_has_not_failed_before_the_last() {
     assert_eq!(volume.crash().rig.store.incomplete_extents(VOLUME), incomplete);
 }
 
+/// T239.
+#[test]
+fn no_turn_of_a_checkpoint_copies_or_writes_all_that_a_write_off_has_left_missing() {
+    let mut volume = large();
+    let drive = volume.write_off_a_drive();
+    volume.turn_until("a write-off", |it| it.state_of(drive) == DriveState::Failed);
+    let (checkpoints, mut extents) = (volume.rig.store.stats().checkpoints, (0..EXTENTS).cycle());
+    volume.turn_until("a checkpoint", |it| {
+        if it.rig.store.takes_writes() {
+            it.within_bound("a write", |it| it.write(one(extents.next().unwrap(), 3)));
+        }
+        it.rig.store.stats().checkpoints > checkpoints + 1
+    });
+    let missing = |it: &Volume| {
+        Vec::from_iter((0..EXTENTS).map(|extent| it.rig.store.missing_block(VOLUME, extent)))
+    };
+    let before = missing(&volume);
+    assert!(before.iter().flatten().count() as u64 > WORK_MAX);
+    volume.rig.flush();
+    volume.rig.disks.remove(drive);
+    assert!(missing(&volume.crash()) == before);
+}
+
 #[test]
 fn no_turn_walks_the_index_to_remove_a_drive_that_has_been_drained() {
     let mut volume = large();
