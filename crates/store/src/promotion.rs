@@ -28,12 +28,16 @@ use crate::io::{Finished, Purpose, WriteBatch};
 use crate::jobs::{Jobs, Permit, Places, Route, Task};
 use crate::layout::{Cell, ExtentKey, UNIT_BLOCKS};
 
-/// How many pieces of rows are read at once, and how many writes are in flight.
-const DEPTH: usize = 4;
+/// How many pieces of rows are read at once.
+const PIECES: usize = 4;
+/// How many writes are in flight for each drive, and at least.
+const DEPTH: (usize, usize) = (2, 4);
 /// The most runs that wait for the log, and the most that share a flush.
 const BATCH_RUNS: usize = 512;
-/// A run waits this long for others' commits to settle the log. A flush waits as long for more runs.
+/// A run waits this long for others' commits to settle the log.
 const PATIENCE: Duration = Duration::from_millis(20);
+/// A batch waits as long for more runs, for each drive that it may have to flush, but no longer than this.
+const BATCH_TIME_MAX: Duration = Duration::from_millis(250);
 /// The pause before rows are tried again whose blocks have not all moved.
 const REST: Duration = Duration::from_millis(200);
 
@@ -107,7 +111,7 @@ impl Promotion {
         engine: &mut Engine<Q>,
         jobs: &mut Jobs,
     ) -> Option<Time> {
-        while self.reading.lent() < DEPTH && self.waiting.len() < BATCH_RUNS {
+        while self.reading.lent() < PIECES && self.waiting.len() < BATCH_RUNS {
             if !engine.has_placed_its_records() {
                 return None;
             }
@@ -156,7 +160,9 @@ impl Promotion {
     }
 
     fn write<Q: Queue>(&mut self, now: Time, engine: &mut Engine<Q>) -> Option<Time> {
-        while self.stage != Stage::Flushing && self.writes.in_flight() < DEPTH {
+        let drives = engine.lease().drives().len();
+        let depth = (DEPTH.0 * drives).max(DEPTH.1);
+        while self.stage != Stage::Flushing && self.writes.in_flight() < depth {
             let &(ref run, position, until) = self.waiting.front()?;
             if engine.log().settled() < position && !Bug::PromotedBeforeSettled.is_planted() {
                 if now < until && self.waiting.len() < BATCH_RUNS {
@@ -176,8 +182,9 @@ impl Promotion {
                 continue;
             }
             if self.stage == Stage::Empty {
-                self.writes = WriteBatch::new(engine.io(), 1 + self.waiting.len(), DEPTH);
-                self.stage = Stage::Writing { until: now + PATIENCE };
+                self.writes = WriteBatch::new(engine.io(), 1 + self.waiting.len(), depth);
+                self.stage =
+                    Stage::Writing { until: now + BATCH_TIME_MAX.min(PATIENCE * drives as u32) };
             }
             let data = run.data.take().expect("it is written once");
             self.writes.write(engine.io_mut(), Purpose::Promotion(self.batch.len()), start, data);
@@ -205,23 +212,27 @@ impl Promotion {
         if !self.writes.flush(engine.io_mut(), Purpose::Promotion(usize::MAX)) {
             return None;
         }
-        while let Some(run) = self.batch.pop() {
-            let (key, blocks) = (run.key, run.current(engine));
-            let drive = run.blocks[0].to.unit.drive;
-            let is_durable = run.is_written && self.writes.is_durable(engine.io(), drive);
-            run.release(engine);
-            if blocks.is_empty() {
-            } else if is_durable {
+        while let Some(key) = self.batch.last().map(|run| run.key) {
+            let (mut blocks, mut failed, mut runs) = (Bits::NONE, Bits::NONE, 0);
+            while let Some(run) = self.batch.pop_if(|run| run.key == key) {
+                let drive = run.blocks[0].to.unit.drive;
+                let is_durable = run.is_written && self.writes.is_durable(engine.io(), drive);
+                let found = if is_durable { &mut blocks } else { &mut failed };
+                (*found, runs) = (*found | run.current(engine), runs + 1);
+                run.release(engine);
+            }
+            if !blocks.is_empty() {
                 engine.stats_mut().promoted_blocks += blocks.len();
                 engine.record(Change::Promoted { key, blocks });
-            } else {
+            }
+            if !failed.is_empty() {
                 // The home may have a bad sector. Write-back knows how to leave one.
-                self.start(engine, jobs, key, blocks, Route::ByCommit);
+                self.start(engine, jobs, key, failed, Route::ByCommit);
             }
             if to_promote(engine, key).is_empty() {
                 engine.promotions_mut().end(key);
             }
-            if !engine.spend(2 * EXTENT_COST) {
+            if !engine.spend((1 + runs) * EXTENT_COST) {
                 return Some(now);
             }
         }
@@ -237,7 +248,8 @@ impl Run {
         key: ExtentKey,
         blocks: impl Iterator<Item = (u8, &'a Bytes)>,
     ) -> Vec<Self> {
-        let moves = blocks.filter_map(|(block, data)| Some((Move::of(engine, key, block)?, data)));
+        let move_of = Move::within(engine, key);
+        let moves = blocks.filter_map(move |(block, data)| Some((move_of(block)?, data)));
         let is_free = |it: &Move| !engine.is_held(it.from) && !engine.is_held(it.to);
         let mut moves = Vec::from_iter(moves.filter(|(it, _)| is_free(it))).into_iter();
         let mut runs = Vec::new();
@@ -253,9 +265,9 @@ impl Run {
 
     /// Those of its blocks that are still as they were read.
     fn current<Q: Queue>(&self, engine: &Engine<Q>) -> Bits {
+        let move_of = Move::within(engine, self.key);
         let is_current = |it: &&Move| {
-            Move::of(engine, self.key, it.block)
-                .is_some_and(|now| (now.from, now.to) == (it.from, it.to))
+            move_of(it.block).is_some_and(|now| (now.from, now.to) == (it.from, it.to))
         };
         self.blocks.iter().filter(is_current).map(|it| it.block).collect()
     }
@@ -266,14 +278,18 @@ impl Run {
 }
 
 impl Move {
-    /// `None` unless the block has both a cell and a home, and is not marked as damaged.
-    fn of<Q: Queue>(engine: &Engine<Q>, (id, row): ExtentKey, block: u8) -> Option<Self> {
-        let volume = engine.index().get(id)?;
-        let extent = volume.map().get(row)?;
-        let (from, home) = (extent.loose.get(block)??, extent.row.homes[unit_of(block)]?);
-        let is_at_rest = !volume.replica().missing_blocks.damaged(row).contains(block)
-            && engine.log().unwritten_unit(home).is_none();
-        is_at_rest.then_some(Self { block, from, to: Cell::in_home(home, block) })
+    /// Gives that of each of a row's blocks that has both a cell and a home, and is not marked as damaged.
+    fn within<Q: Queue>(engine: &Engine<Q>, (id, row): ExtentKey) -> impl Fn(u8) -> Option<Self> {
+        let found = engine.index().get(id).and_then(|volume| {
+            Some((volume.map().get(row)?, volume.replica().missing_blocks.damaged(row)))
+        });
+        move |block| {
+            let (extent, damaged) = found.as_ref()?;
+            let (from, home) = (extent.loose.get(block)??, extent.row.homes[unit_of(block)]?);
+            let is_at_rest =
+                !damaged.contains(block) && engine.log().unwritten_unit(home).is_none();
+            is_at_rest.then_some(Self { block, from, to: Cell::in_home(home, block) })
+        }
     }
 
     fn precedes(&self, next: &Self) -> bool {
