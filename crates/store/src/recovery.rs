@@ -23,8 +23,8 @@ use crate::engine::{Engine, ImageSize, References, least_demand};
 use crate::index::{Change, Image, InChunk, Index, KnownDrive, Logged, Loss, Mark, Place};
 use crate::io::run_length;
 use crate::layout::{
-    Address, BOTTOM, COLD_START, DriveId, DriveNumber, Location, RootHead, RowId, Slab,
-    UNIT_BLOCKS, bytes, header, unseal_sector,
+    Address, COLD_START, DriveId, DriveNumber, Location, RootHead, RowId, Slab, UNIT_BLOCKS, bytes,
+    header, unseal_sector,
 };
 use crate::log::{
     ColdLog, Found, Log, Reader, Root, RootWriter, Segments, Sink, Tail, root_quorum,
@@ -520,13 +520,11 @@ impl<D: Device> Replayed<D> {
         }
         references.close().for_each(&mut add_unit);
         for (id, volume) in index.volumes() {
-            for (logged, blocks) in
-                volume.replica().unapplied.iter().filter_map(|it| Some((it, it.blocks()?)))
+            for (logged, row) in
+                volume.replica().unapplied.iter().filter_map(|it| Some((it, it.noted_row()?)))
             {
                 logged.units.iter().copied().for_each(&mut add_unit);
-                logged.places().for_each(|(_, place)| {
-                    add_place(references, (id, RowId::new(BOTTOM, blocks.extent())), place)
-                });
+                logged.places().for_each(|(_, place)| add_place(references, (id, row), place));
             }
         }
         let needed: BTreeSet<_> = references.segments().collect();

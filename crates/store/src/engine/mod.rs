@@ -37,7 +37,7 @@ use crate::index::{
 };
 use crate::io::{Finished, Io};
 use crate::layout::{
-    Address, BOTTOM, DriveNumber, ExtentKey, Location, RowId, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit,
+    Address, DriveNumber, ExtentKey, Location, RowId, Slab, UNIT_BLOCKS, UNIT_BYTES, Unit,
 };
 use crate::layout::{COLD_START, Cell, EXTENT_UNITS, Geometry, blocks};
 use crate::log::{ColdLog, Data, DirectWrite, Log, Segments, unit_sum};
@@ -303,7 +303,7 @@ impl<Q: Queue> Engine<Q> {
         let payloads = [head, rest].into_iter().filter(|part| !part.is_empty()).collect();
         self.record_with(
             Change::Append { volume, entry, units, upper_sums, data },
-            Some((volume, RowId::new(BOTTOM, blocks.extent()))),
+            Some(key),
             Data { payloads, sums: [head_sums, rest_sums], direct },
         );
         self.sums = sums;
@@ -314,8 +314,8 @@ impl<Q: Queue> Engine<Q> {
         let volume = self.index.volume(id);
         let logged = volume.replica().unapplied.front().expect("there is an entry to apply");
         let row = logged.blocks().map(|it| volume.row_for(it.extent(), logged.entry.stamp.index));
-        // A write is noted under the bottom layer as it is logged, since its own may yet change.
-        if let Some(row) = row.filter(|row| row.layer() != BOTTOM) {
+        // A snapshot or a merge may have come since it was logged.
+        if let Some(row) = row.filter(|row| row.layer() != logged.noted_layer) {
             let places = logged.places().map(|(_, place)| place);
             note_places(&mut self.referrers, self.lease.geometry(), (id, row), places);
         }
@@ -376,10 +376,7 @@ impl<Q: Queue> Engine<Q> {
     pub fn move_entry(&mut self, volume: VolumeId, index: EntryIndex) {
         let stored = self.index.volume(volume);
         let logged = &stored.replica().unapplied[stored.offset(index).expect("it is unapplied")];
-        let (key, data) = (
-            logged.blocks().map(|blocks| (volume, RowId::new(BOTTOM, blocks.extent()))),
-            logged.data.clone(),
-        );
+        let (key, data) = (logged.noted_row().map(|row| (volume, row)), logged.data.clone());
         self.stats.relogged_blocks += blocks(data.len() as u64);
         let data = Data { payloads: [data].into_iter().collect(), ..Data::default() };
         self.record_with(Change::MoveEntry { volume, index }, key, data);

@@ -206,7 +206,9 @@ impl Index {
                 self.insert(to, volume);
             }
             Change::Append { volume, entry, units, upper_sums, data } => {
-                let logged = Logged { entry, units, address, owed_units: 0, upper_sums, data };
+                let (owed_units, noted_layer) = Default::default();
+                let logged =
+                    Logged { entry, units, address, owed_units, upper_sums, data, noted_layer };
                 self.edit(volume, |it| it.append(logged, garbage))??;
             }
             Change::MoveEntry { volume, index } => {

@@ -44,7 +44,7 @@ use super::packing::ones;
 use super::page::{Page, PagePointer};
 use super::tally::Tally;
 use crate::bits::Bits;
-use crate::layout::{Address, BOTTOM, Cell, EXTENT_UNITS, RowId, UNIT_BLOCKS, Unit};
+use crate::layout::{Address, BOTTOM, Cell, EXTENT_UNITS, Layer, RowId, UNIT_BLOCKS, Unit};
 use crate::sums::{Sum, SumKey, UpperHalves};
 
 pub const ALL_VERSIONS: Range<Index> = 0..Index::MAX;
@@ -96,6 +96,9 @@ pub struct Logged {
     pub upper_sums: Since<21, UpperHalves>,
     #[serde(skip)]
     pub data: Bytes,
+    /// The layer that its blocks are noted under for write-back. They may yet be applied to another.
+    #[serde(skip)]
+    pub noted_layer: Layer,
 }
 
 /// Space that the index has stopped pointing to.
@@ -373,7 +376,9 @@ impl Volume {
     pub fn append(&mut self, mut logged: Logged, garbage: &mut Vec<Garbage>) -> Option<()> {
         self.truncate(self.offset(logged.entry.stamp.index)?, garbage);
         if let Some(blocks) = logged.blocks() {
-            let top = self.map.extent(self.row_for(blocks.extent(), Index::MAX));
+            let row = self.row_for(blocks.extent(), Index::MAX);
+            let top = self.map.extent(row);
+            logged.noted_layer = row.layer();
             let first = u64::from(blocks.extent()) * EXTENT_BLOCKS;
             let not_loose = Bits::of_range(&blocks.range(), first) & !top.loose.blocks();
             let units =
@@ -728,6 +733,11 @@ impl Logged {
             Record::Write { blocks, .. } => Some(blocks),
             _ => None,
         }
+    }
+
+    /// See [`Self::noted_layer`].
+    pub fn noted_row(&self) -> Option<RowId> {
+        Some(RowId::new(self.noted_layer, self.blocks()?.extent()))
     }
 
     /// Where each of its blocks is, numbered within the extent.
