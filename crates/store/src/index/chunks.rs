@@ -127,12 +127,15 @@ impl Chunks {
         self.groups.into_iter().map(|(_, group)| group)
     }
 
-    /// Each with its first extent. It lets go of each group once it has been through it.
-    pub fn into_chunks(self) -> impl Iterator<Item = (Extent, Chunk)> {
-        self.groups.into_iter().flat_map(|(number, group)| {
-            let Group { present, chunks, .. } = Arc::unwrap_or_clone(group);
-            let places = (0..GROUP_CHUNKS).filter(move |at| present >> at & 1 == 1);
-            places.map(move |at| number * GROUP_EXTENTS + at * CHUNK_EXTENTS).zip(chunks)
+    /// What `make` makes of each, given its first extent. It lets go of each group once it has been through it.
+    pub fn map_into<T>(self, make: impl Fn(Extent, &Chunk) -> T + Copy) -> impl Iterator<Item = T> {
+        self.groups.into_iter().flat_map(move |(number, group)| {
+            let mut next = 0;
+            std::iter::from_fn(move || {
+                let (at, chunk) = group.chunks_from(next).next()?;
+                next = at + 1;
+                Some(make(number * GROUP_EXTENTS + at * CHUNK_EXTENTS, chunk))
+            })
         })
     }
 
@@ -170,7 +173,7 @@ impl Group {
 
     /// Each with its place in the group.
     fn chunks_from(&self, first: Extent) -> impl Iterator<Item = (Extent, &Chunk)> {
-        let mut left = self.present & u64::MAX << first;
+        let mut left = self.present & u64::MAX.unbounded_shl(first);
         self.chunks[self.chunks.len() - left.count_ones() as usize..].iter().map(move |chunk| {
             let at = left.trailing_zeros();
             left &= left - 1;

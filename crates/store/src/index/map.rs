@@ -5,14 +5,15 @@
 //! overrides it. So no change ever needs a page to be read.
 //!
 //! Each of a volume's [layers](super::layers) has rows of its own, in [chunks](super::chunks). Only
-//! [`Map::extents`] and [`Map::into_chunks`] go through every row, and whoever uses those takes a few at a time.
+//! [`Map::extents`] and [`Map::into_image`] go through every row, and whoever uses those takes a few at a time.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_proto::{Extent, Index};
+use baton_proto::{Extent, Index, Version, VolumeId};
 use roaring::{RoaringBitmap, RoaringTreemap};
 
+use super::Image;
 use super::chunk::Chunk;
 use super::chunks::{Chunks, Group};
 use super::extent::{ExtentMut, ExtentRef};
@@ -270,9 +271,9 @@ impl Map {
         map.tally
     }
 
-    pub fn into_chunks(self) -> impl Iterator<Item = (RowId, Chunk)> {
-        self.levels.into_iter().flat_map(|Level { layer, chunks, .. }| {
-            chunks.into_chunks().map(move |(first, chunk)| (RowId::new(layer, first), chunk))
+    pub fn into_image(self, id: VolumeId, version: Version) -> impl Iterator<Item = Image> {
+        self.levels.into_iter().flat_map(move |Level { layer, chunks, .. }| {
+            chunks.map_into(move |first, it| it.to_image(id, RowId::new(layer, first), version))
         })
     }
 
@@ -352,16 +353,15 @@ fn within(extent: Extent) -> Extent {
 mod tests {
     use std::collections::BTreeMap;
 
-    use baton_proto::{Version, VolumeId};
     use proptest::prelude::*;
 
     use super::*;
-    use crate::index::{Image, Place, Slot};
+    use crate::index::{Place, Slot};
 
     fn reload(map: &Map, version: Version) -> Map {
         let mut loaded = Map::default();
-        for (first, chunk) in map.clone().into_chunks() {
-            match chunk.to_image(VolumeId(1), first, version) {
+        for piece in map.clone().into_image(VolumeId(1), version) {
+            match piece {
                 Image::Chunk(_, first, it) => loaded.add_chunk(first, (*it).into()),
                 Image::PackedChunk(_, first, it) => loaded.add_chunk(first, (*it).into()),
                 _ => unreachable!(),

@@ -282,8 +282,7 @@ impl Index {
             let missing =
                 (version >= Version::SLICED_WALKS).then(|| replica.missing_blocks.take_parts());
             let missing = missing.into_iter().flatten().map(move |part| Image::Missing(id, part));
-            let chunks =
-                map.into_chunks().map(move |(number, chunk)| chunk.to_image(id, number, version));
+            let chunks = map.into_image(id, version);
             let masks = masks.into_extents().map(move |(extent, it)| Image::Masks(id, extent, it));
             [Image::Volume(id, Box::new(replica))]
                 .into_iter()
