@@ -41,7 +41,7 @@ use crate::layout::{
 };
 use crate::layout::{COLD_START, Cell, EXTENT_UNITS, Geometry, blocks};
 use crate::log::{ColdLog, Data, DirectWrite, Log, Segments, unit_sum};
-use crate::space::{ADMISSION_SLABS, Demand, EMERGENCY_SLABS_MIN, LOG_FLOOR_SLABS, Lease, Outlook};
+use crate::space::{ADMISSION_SLABS, Demand, EMERGENCY_SLABS_MIN, LOG_FLOOR_SLABS, Lease};
 use crate::sums::{Sum, SumKey};
 use crate::{Config, Stats};
 
@@ -51,8 +51,6 @@ pub const CHECKPOINT_SPACING: u64 = 4;
 const GARBAGE_PATIENCE: Duration = Duration::from_secs(1);
 /// How many units or cells are freed for what it costs to look through an extent.
 const UNITS_PER_COST: usize = 8;
-/// One free cell may be left unused for this many loose blocks. That is too few to set [compaction](crate::compaction) off.
-const BLOCKS_PER_IDLE_CELL: u64 = 10;
 
 pub struct Engine<Q: Queue> {
     config: Config,
@@ -655,20 +653,8 @@ impl<Q: Queue> Engine<Q> {
 
     /// For a loose block in the log.
     pub fn take_cell(&mut self) -> Option<Cell> {
-        (self.cells.take_next(|drive| self.lease.is_usable(drive)))
-            .or_else(|| self.take_spare_cell())
-            .or_else(|| take_free_cell(&mut self.cells, &self.lease, None))
+        take_free_cell(&mut self.cells, &self.lease, None)
             .or_else(|| take_new_cell(&mut self.cells, &mut self.lease, None))
-    }
-
-    /// The first of a new unit, if the node can afford to leave its scattered free cells as they are. Each of
-    /// those would cost a write of its own. Under rolling snapshots their units empty within a day anyway.
-    fn take_spare_cell(&mut self) -> Option<Cell> {
-        let Outlook { charged_units, headroom_units, capacity_units, .. } = *self.lease.outlook();
-        let can_afford = self.cells.free_cells() * BLOCKS_PER_IDLE_CELL <= self.cells.used_cells()
-            && charged_units + headroom_units + headroom_units / 4 < capacity_units;
-        let unit = can_afford.then(|| self.lease.take_units(1, None, false).pop())??;
-        Some(self.cells.claim(Cell { unit, within: 0 }))
     }
 
     /// For a loose block whose cell's unit is to be emptied. That takes a new unit only to free a slab.

@@ -22,8 +22,6 @@ pub struct SharedUnits {
     closed: BTreeSet<Unit>,
     leaving_cells: u64,
     used_cells: u64,
-    /// The one that a cell was last claimed in.
-    latest: Option<Unit>,
 }
 
 /// The cells that a restart has found in use so far. They come in no order.
@@ -93,17 +91,12 @@ impl SharedUnits {
 
     pub fn take(&mut self, drive: DriveNumber) -> Option<Cell> {
         let all = Unit { drive, number: 0 }..=Unit { drive, number: u32::MAX };
-        self.take_in(*self.open.range(all).next()?)
-    }
-
-    /// Another in the same unit as the last, so that the two may share a write.
-    pub fn take_next(&mut self, is_usable: impl Fn(DriveNumber) -> bool) -> Option<Cell> {
-        self.take_in(self.latest.filter(|it| is_usable(it.drive) && self.open.contains(it))?)
+        let unit = *self.open.range(all).next()?;
+        Some(self.claim(Cell { unit, within: self.used(unit).trailing_ones() as u8 }))
     }
 
     pub fn claim(&mut self, cell: Cell) -> Cell {
         self.change(cell.unit, |used, _| *used |= 1 << (cell.within % UNIT_BLOCKS as u8));
-        self.latest = Some(cell.unit);
         cell
     }
 
@@ -154,10 +147,6 @@ impl SharedUnits {
         while let Some(&unit) = self.closed.first() {
             self.change(unit, |_, is_closed| *is_closed = false);
         }
-    }
-
-    fn take_in(&mut self, unit: Unit) -> Option<Cell> {
-        Some(self.claim(Cell { unit, within: self.used(unit).trailing_ones() as u8 }))
     }
 
     /// A bit for each of its cells that is in use.

@@ -18,7 +18,7 @@ pub use footprint::Footprint;
 pub use label::{DriveLabel, look_again};
 pub use lease::{DriveView, Lease};
 pub use ledger::{
-    ADMISSION_SLABS, Claim, Demand, DriveState, EMERGENCY_SLABS_MIN, LOG_FLOOR_SLABS, Outlook,
+    ADMISSION_SLABS, Claim, Demand, DriveState, EMERGENCY_SLABS_MIN, LOG_FLOOR_SLABS,
 };
 pub use pool::{DriveSpec, DriveStatus, Pool, PoolError, PoolStatus};
 pub use roster::{BadRoster, Roster};
