@@ -18,8 +18,11 @@ use crate::jobs::{Jobs, Permit, Task};
 use crate::layout::{ExtentKey, RowId, blocks};
 use crate::pace::Pace;
 
-/// How many rows are read at once.
-const WIDTH: usize = 2;
+/// How many rows are read at once: one for each drive, or this many.
+const WIDTH_MIN: usize = 2;
+/// It runs ahead of its pace by this much for each drive but the first, up to a limit. Rows that are begun
+/// together share their turns, and each turn wakes the thread.
+const LEAD: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(25));
 /// It waits while this many rows have yet to be promoted, since only that frees their cells.
 const PROMOTIONS_MAX: usize = 16;
 /// The pace counts an operation on a drive as this many blocks.
@@ -34,6 +37,8 @@ const REST: Duration = Duration::from_millis(200);
 pub struct LayerMerger {
     cursor: ExtentKey,
     pace: Pace,
+    /// It goes on until its pace has come this far.
+    burst_end: Time,
     merging: Permit,
     bases: BaseShrinker,
 }
@@ -57,13 +62,16 @@ impl LayerMerger {
         jobs: &mut Jobs,
     ) -> Option<Time> {
         while engine.index().tally().merging_layers > 0 {
-            if now < self.pace.next_at() {
+            let drives = engine.lease().drives().len();
+            if now >= self.pace.next_at() {
+                self.burst_end = now + LEAD.1.min(LEAD.0 * drives.saturating_sub(1) as u32);
+            } else if self.pace.next_at() >= self.burst_end {
                 return Some(self.pace.next_at());
             }
             let is_behind = engine.log().backlog_blocks()
                 > blocks(engine.config().commit_bytes_max)
                 || engine.promotions().backlog() >= PROMOTIONS_MAX;
-            if self.merging.lent() >= WIDTH || is_behind {
+            if self.merging.lent() >= drives.max(WIDTH_MIN) || is_behind {
                 return None;
             }
             let Some((id, volume)) = engine.index().volumes_from(self.cursor.0).next() else {

@@ -28,10 +28,10 @@ use crate::io::{Finished, Purpose, WriteBatch};
 use crate::jobs::{Jobs, Permit, Places, Route, Task};
 use crate::layout::{Cell, ExtentKey, UNIT_BLOCKS};
 
-/// How many pieces of rows are read at once.
-const PIECES: usize = 4;
-/// How many writes are in flight for each drive, and at least.
-const DEPTH: (usize, usize) = (2, 4);
+/// How many pieces of rows are read at once: one for each drive, or this many.
+const PIECES_MIN: usize = 4;
+/// How many writes are in flight for each drive.
+const DEPTH: usize = 4;
 /// The most runs that wait for the log, and the most that share a flush.
 const BATCH_RUNS: usize = 512;
 /// A run waits this long for others' commits to settle the log.
@@ -111,7 +111,8 @@ impl Promotion {
         engine: &mut Engine<Q>,
         jobs: &mut Jobs,
     ) -> Option<Time> {
-        while self.reading.lent() < PIECES && self.waiting.len() < BATCH_RUNS {
+        let pieces = engine.lease().drives().len().max(PIECES_MIN);
+        while self.reading.lent() < pieces && self.waiting.len() < BATCH_RUNS {
             if !engine.has_placed_its_records() {
                 return None;
             }
@@ -161,7 +162,7 @@ impl Promotion {
 
     fn write<Q: Queue>(&mut self, now: Time, engine: &mut Engine<Q>) -> Option<Time> {
         let drives = engine.lease().drives().len();
-        let depth = (DEPTH.0 * drives).max(DEPTH.1);
+        let depth = DEPTH * drives;
         while self.stage != Stage::Flushing && self.writes.in_flight() < depth {
             let &(ref run, position, until) = self.waiting.front()?;
             if engine.log().settled() < position && !Bug::PromotedBeforeSettled.is_planted() {
