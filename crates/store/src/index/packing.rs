@@ -33,18 +33,29 @@ impl Packer<'_> {
         ones(partial).for_each(|at| self.put(blocks.group(at).to_le_bytes()));
     }
 
-    pub fn put_unit(&mut self, unit: Option<Unit>) {
-        self.put([unit.map_or(0, |it| it.drive.get())]);
-        unit.inspect(|it| self.put(it.number.to_le_bytes()));
-    }
-
     /// Which units have homes, which of those do not lie just after the one before, and then these.
+    ///
+    /// A byte before them says how many of their 32 bits are the drive's, as with twelve drives of up to 17 TB.
+    /// If they don't all fit so, it is 0, and each has a fifth byte.
     pub fn put_homes(&mut self, homes: &[Option<Unit>; EXTENT_UNITS]) {
         let present = mask(|at| homes[at].is_some());
         let firsts = present & mask(|at| at == 0 || homes[at] != homes[at - 1].map(after));
         self.put(present.to_le_bytes());
         self.put(firsts.to_le_bytes());
-        ones(firsts).for_each(|at| self.put_unit(homes[at]));
+        let units = || ones(firsts).filter_map(|at| homes[at]);
+        let all = |(drives, numbers), it: Unit| (drives | it.drive.get(), numbers | it.number);
+        let (drives, numbers) = units().fold((0u8, 0u32), all);
+        let drive_bits = u8::BITS - drives.leading_zeros();
+        if drive_bits <= numbers.leading_zeros() {
+            self.put([drive_bits as u8]);
+            let code = |it: Unit| it.number << drive_bits | u32::from(it.drive.get());
+            return units().for_each(|it| self.put(code(it).to_le_bytes()));
+        }
+        self.put([0]);
+        for Unit { drive, number } in units() {
+            self.put([drive.get()]);
+            self.put(number.to_le_bytes());
+        }
     }
 }
 
@@ -81,12 +92,23 @@ impl Unpacker<'_> {
 
     pub fn take_homes(&mut self) -> [Option<Unit>; EXTENT_UNITS] {
         let (present, firsts) = (self.take_mask(), self.take_mask());
+        let drive_bits = u32::from(u8::from_le_bytes(self.take())).min(u8::BITS);
         let (mut homes, mut last) = ([None; EXTENT_UNITS], None);
         for at in ones(present) {
-            last = if firsts >> at & 1 == 1 { self.take_unit() } else { last.map(after) };
+            last = if firsts >> at & 1 == 1 { self.take_home(drive_bits) } else { last.map(after) };
             homes[at] = last;
         }
         homes
+    }
+
+    #[inline]
+    fn take_home(&mut self, drive_bits: u32) -> Option<Unit> {
+        if drive_bits == 0 {
+            return self.take_unit();
+        }
+        let code = u32::from_le_bytes(self.take());
+        let drive = DriveNumber::new((code & !(u32::MAX << drive_bits)) as u8)?;
+        Some(Unit { drive, number: code >> drive_bits })
     }
 
     fn take_mask(&mut self) -> u16 {

@@ -301,12 +301,19 @@ mod tests {
     fn unit() -> impl Strategy<Value = Option<Unit>> {
         let number = prop_oneof![0..3u32, Just(u32::MAX), any::<u32>()];
         let unit = |(drive, number)| Unit { drive: DriveNumber::new(drive).unwrap(), number };
-        prop::option::weighted(0.9, (1..3u8, number).prop_map(unit))
+        prop::option::weighted(
+            0.9,
+            (prop_oneof![30 => 1..3u8, 1 => 1..=u8::MAX], number).prop_map(unit),
+        )
     }
 
     fn row() -> impl Strategy<Value = Row> {
-        let parts =
-            (any::<(Index, u8, [u8; 8])>(), unit(), blocks(), prop::array::uniform16(unit()));
+        // Shifted ones lie on either side of what fits in four bytes.
+        let shift = |(homes, by): ([Option<Unit>; 16], u32)| {
+            homes.map(|home| home.map(|it| Unit { number: it.number >> by, ..it }))
+        };
+        let homes = (prop::array::uniform16(unit()), 0..10u32).prop_map(shift);
+        let parts = (any::<(Index, u8, [u8; 8])>(), unit(), blocks(), homes);
         parts.prop_map(|((version, within, sum), unit, data, homes)| Row {
             version,
             page: unit.map(|unit| PagePointer { unit, within, sum: Sum::from_bytes(sum) }),
@@ -399,7 +406,7 @@ mod tests {
             let (page, data) = (Some(page(0).shared()), loose.as_ref().blocks());
             (Row { version: 1 << 27, page, data, homes: Default::default() }, loose)
         };
-        assert_eq!([1, 2].map(|step| bytes_each(&|at| full(step, at))), [30, 105]);
+        assert_eq!([1, 2].map(|step| bytes_each(&|at| full(step, at))), [30, 90]);
         assert_eq!([1, 2].map(|step| bytes_each(&|_| sparse(step))), [15, 26]);
     }
 }
