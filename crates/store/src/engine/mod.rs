@@ -1012,9 +1012,9 @@ impl<Q: Queue> Engine<Q> {
         self.log.step(now, &mut self.io, &mut self.lease);
     }
 
-    /// Whether nothing has happened since the last [upkeep](Self::keep_up) but writes, with room to spare.
+    /// Whether nothing has happened since the last [upkeep](Self::keep_up) but overwrites, with room to spare.
     pub fn is_calm(&self) -> bool {
-        self.is_calm && !self.log.awaits_root()
+        self.is_calm && !self.log.awaits_root() && self.index.tally().units_to_take() <= self.told.1
     }
 
     /// Brings the pool, the root and the limits up to date. Returns when it wants to again.
