@@ -11,7 +11,8 @@
 //! and the pages are really written and read, and a terabyte takes about 8 GB of disk. `fill` writes
 //! every block, and then overwrites at random until the log and the deltas are at their budgets. It
 //! stops just before each shard's next checkpoint is complete, which is the worst time for a restart.
-//! `--aged` and `--snapshots` give it the maps that take the most memory. `serve` times uniform
+//! `--aged` and `--snapshots` give it the maps that take the most memory, and its peak is then that of the last
+//! two days and what follows them. `serve` times uniform
 //! 4 KiB requests on an emulated drive. Give every step the same options. `walks` fills a new store of one
 //! shard on twelve drives, and then times the turns of all that goes through a whole volume or index.
 
@@ -263,6 +264,10 @@ impl Load {
         }
         let volumes = || (1..=VOLUMES_PER_SHARD).map(VolumeId);
         for day in 1..=self.snapshots + u64::from(self.snapshots > 0) {
+            // The fill is far quicker than any node's, and leaves more deltas unfolded.
+            if day == self.snapshots {
+                std::fs::write("/proc/self/clear_refs", "5").expect("Linux can reset the peak");
+            }
             for volume in volumes() {
                 self.commit(volume, Record::Snapshot(Take { id: SnapshotId(day), cut: 0 }));
                 if day > self.snapshots {
