@@ -94,21 +94,24 @@ fn no_turn_of_a_checkpoint_copies_or_writes_all_that_a_write_off_has_left_missin
     let mut volume = large();
     let drive = volume.write_off_a_drive();
     volume.turn_until("a write-off", |it| it.state_of(drive) == DriveState::Failed);
-    let (checkpoints, mut extents) = (volume.rig.store.stats().checkpoints, (0..EXTENTS).cycle());
-    volume.turn_until("a checkpoint", |it| {
-        if it.rig.store.takes_writes() {
-            it.within_bound("a write", |it| it.write(one(extents.next().unwrap(), 3)));
-        }
-        it.rig.store.stats().checkpoints > checkpoints + 1
-    });
+    // A restart forgets which blocks only could not be read, as the later one will.
+    volume.rig.flush();
+    volume.rig.disks.remove(drive);
+    let mut volume = volume.crash();
     let missing = |it: &Volume| {
         Vec::from_iter((0..EXTENTS).map(|extent| it.rig.store.missing_block(VOLUME, extent)))
     };
     let before = missing(&volume);
     assert!(before.iter().flatten().count() as u64 > WORK_MAX);
+    let mut extents = (0..EXTENTS).cycle();
+    volume.turn_until("a checkpoint", |it| {
+        if it.rig.store.takes_writes() {
+            it.within_bound("a write", |it| it.write(one(extents.next().unwrap(), 3)));
+        }
+        it.rig.store.stats().checkpoints > 1
+    });
     volume.rig.flush();
-    volume.rig.disks.remove(drive);
-    assert!(missing(&volume.crash()) == before);
+    missing(&volume.crash()).iter().zip(&before).for_each(|(now, then)| assert_eq!(now, then));
 }
 
 #[test]
