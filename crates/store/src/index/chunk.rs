@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use baton_proto::planted::Work;
 use baton_proto::{Extent, Index, Since, Version, prefetch};
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::delta::{Delta, GUESS_ERROR, guess};
@@ -75,7 +74,7 @@ pub struct StoredChunk {
 /// Any other. Its rows are as they are in memory.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PackedChunk {
-    rows: Bytes,
+    rows: Rows,
     deltas: Option<PackedDeltas>,
 }
 
@@ -303,7 +302,7 @@ impl Chunk {
         if version >= Version::PACKED_ROWS && (self.with_data != 0 || self.rows.page_count() > 0) {
             Work::add(1);
             let deltas = deltas.map(|Deltas { all, counts }| PackedDeltas { all, counts });
-            let rows = Bytes::copy_from_slice(self.rows.bytes());
+            let rows = self.rows.clone();
             return Image::PackedChunk(volume, first, Box::new(PackedChunk { rows, deltas }));
         }
         let (mut rows, mut held, mut loose) = (Vec::new(), Vec::new(), Vec::new());
@@ -418,7 +417,7 @@ impl From<StoredChunk> for Chunk {
 impl From<PackedChunk> for Chunk {
     fn from(PackedChunk { rows, deltas }: PackedChunk) -> Self {
         let deltas = deltas.map(|it| Deltas::joined(&it.all, it.counts));
-        Self::new(Rows::from_bytes(&rows), deltas.unwrap_or_default())
+        Self::new(rows, deltas.unwrap_or_default())
     }
 }
 

@@ -10,6 +10,7 @@
 use std::sync::Arc;
 
 use baton_proto::{Extent, Index};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use super::loose::{Loose, LooseList};
@@ -70,7 +71,8 @@ impl Rows {
         Self::join(&fresh.each_ref().map(|it| it.as_ref().map(Fresh::packed)))
     }
 
-    pub fn bytes(&self) -> &[u8] {
+    #[cfg(test)]
+    fn bytes(&self) -> &[u8] {
         &self.0
     }
 
@@ -216,6 +218,30 @@ impl Rows {
         bytes.extend_from_slice(pages.as_flattened());
         rows.iter().flatten().for_each(|it| bytes.extend_from_slice(it.body));
         Self(bytes.into())
+    }
+}
+
+impl Serialize for Rows {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Rows {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        struct Visitor;
+        impl serde::de::Visitor<'_> for Visitor {
+            type Value = Rows;
+
+            fn expecting(&self, to: &mut std::fmt::Formatter) -> std::fmt::Result {
+                to.write_str("bytes")
+            }
+
+            fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Rows, E> {
+                Ok(Rows::from_bytes(bytes))
+            }
+        }
+        from.deserialize_bytes(Visitor)
     }
 }
 
