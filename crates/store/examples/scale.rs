@@ -48,6 +48,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const GRANT: Grant = Grant { generation: Generation(1), host: HostId(1) };
 const VOLUMES_PER_SHARD: u64 = 8;
+/// Those of a node of 100 TB with eight shards.
+const LARGE_SHARD_TERABYTES: f64 = 12.5;
 const UNIT_BLOCKS: u64 = 16;
 /// A prime beyond any volume's units, so that steps of it reach each of them once.
 const STRIDE: u64 = 2_654_435_761;
@@ -425,6 +427,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         cached_log_bytes: least,
         cold_log_bytes: 0,
         checkpoint_bytes: 0,
+        long_replay_bytes: (Config::default().long_replay_bytes as f64 * terabytes
+            / (f64::from(shards) * LARGE_SHARD_TERABYTES)) as u64,
         deltas: least,
         cached_pages: least,
         // A day passes in seconds.

@@ -45,7 +45,7 @@ use crate::space::{ADMISSION_SLABS, Demand, EMERGENCY_SLABS_MIN, LOG_FLOOR_SLABS
 use crate::sums::{Sum, SumKey};
 use crate::{Config, Stats};
 
-/// A checkpoint is due once the log since the last is this many times its size.
+/// A checkpoint is due once the log since the last is this many times its size, at the latest.
 pub const CHECKPOINT_SPACING: u64 = 4;
 /// Garbage waits this long for a commit to settle it, before one is made for the purpose.
 const GARBAGE_PATIENCE: Duration = Duration::from_secs(1);

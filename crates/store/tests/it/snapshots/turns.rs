@@ -115,6 +115,25 @@ fn no_turn_of_a_checkpoint_copies_or_writes_all_that_a_write_off_has_left_missin
 }
 
 #[test]
+fn an_index_that_would_be_slow_to_restart_has_less_log_between_its_checkpoints() {
+    let [usual, slow] = [u64::MAX / 2, 0].map(|long_replay_bytes| {
+        let config =
+            Config { checkpoint_bytes: 0, long_replay_bytes, deltas: 0, ..Config::default() };
+        let mut volume = with_layers(3000, config);
+        let before = volume.rig.store.stats();
+        for extent in 0..3000 {
+            volume.write(one(extent, 2));
+            volume.rig.turn(TURN);
+        }
+        let after = volume.rig.store.stats();
+        volume.rig.flush();
+        volume.crash().rig.recount();
+        (after.log_blocks - before.log_blocks) / (after.checkpoints - before.checkpoints)
+    });
+    assert!(3 * slow < 2 * usual && 3 * slow > usual, "{slow} blocks, against {usual}");
+}
+
+#[test]
 fn no_turn_walks_the_index_to_remove_a_drive_that_has_been_drained() {
     let mut volume = large();
     volume.rig.pool.set_draining("2", true).unwrap();
