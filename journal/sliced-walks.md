@@ -60,7 +60,7 @@ On real processes, deleting a snapshot of which 40% had been overwritten copied 
 ## What is left
 
 - An emergency checkpoint is one turn by design. So is the doubt of a whole store, which reads every chunk's summary.
-- A volume's missing blocks and masks are copied whole at its first change in a checkpoint, and the former are one record of it. After a write-off those lists grow with the volume ([T239](bugs/T239-missing-blocks-in-one-record.md)).
+- A rewind goes through all of its volume's missing blocks and masks. Checkpoints [no longer do](bugs/T239-missing-blocks-in-one-record.md).
 - A catch-up over a time in which every chunk has changed opens them all.
 
 ## What a tester found

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed from version 21, but for [T239](T239-missing-blocks-in-one-record.md). Before that is finalised, a write-off still takes one turn.
+Fixed from version 21, with [T239](T239-missing-blocks-in-one-record.md). Before that is finalised, a write-off still takes one turn.
 
 ## How it showed
 
