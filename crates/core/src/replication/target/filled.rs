@@ -53,7 +53,7 @@ impl Target {
             let waits_for_room = follower.map_or(group.waits_for_room, |it| it.waits_for_room);
             let is_away = member.id != group.me && peer.is_none();
             let space = peer.map_or(cx.health(), |it| it.health()).space;
-            let cannot_store = space >= Space::Scarce || is_stuck(cx, member);
+            let cannot_store = space >= Space::Low || is_stuck(cx, member);
             is_revert && (is_away || (frees_room && waits_for_room) || (has_waited && cannot_store))
         };
         if is_quorum(&group.members, is_filled)
