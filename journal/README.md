@@ -78,6 +78,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [A fast MAC](fast-sums.md) for stored sums, made once for each block.
 - [Sums of 64 bits](long-sums.md), which the scrub gives to old blocks.
 - [Overlapping commits](overlapping-commits.md): one in flight on each shard, or several.
+- [Running ahead](running-ahead.md): a follower's hiccup holds no write back.
 - [Deferred copies](deferred-copies.md): a small write's third copy waits for company. [The first try](third-copies.md) lost.
 - [The short path](short-path.md): what the protocol's own code costs a request, and what limits one volume.
 - [One scheduler](scheduler.md): credit and one queue for every link and drive.
@@ -199,6 +200,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [What the fixes changed](what-the-fixes-changed.md) for users, before release 0.1.0.
 - [The figures of 0.2.0](release-figures.md): every run, beside two earlier versions, the floor and Ceph.
 - [Figures up to release 0.1.0](earlier-figures.md), with the runs on separate machines; and [a million IOPS](a-million.md).
+- [Where the time goes](where-the-time-goes.md) at full size, beside what the machines allow.
 - [Edge cases](edge-cases.md) that the guides leave out.
 - [Fresh readers](review.md): what those who wrote none of the code found in it.
 

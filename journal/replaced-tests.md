@@ -1561,3 +1561,7 @@ Model-reviewed: as strict with no zones, where each old rule reduces to what it 
 `a_shared_page_that_goes_with_its_first_row_is_caught` demanded the recount's message. Once promotion wrote in another order, the freed page was overwritten and read before the next recount, and the model said "damage from nowhere".
 The test now takes either. In return it demands that the same seed passes without the bug. No judge has changed.
 Model-reviewed: as strict. The first failing seed must still fail by the planted bug alone, which the rerun now shows.
+| Test | Change |
+| --- | --- |
+| `an_answer_from_before_a_forgotten_acknowledgement…` | Its seed 0 failed once reconnections changed the dice; seeds 1 to 39 passed. Node 1's acknowledgement had not reached the target within the story's 3 ms, so there was none to forget, and the write waited for the hung drive. The set-up now allows 10 ms. The later cut, the limit and the checks are at the same times as before. |
+| `a_follower_that_loses_packets_does_not_slow_small_writes_on_average` | It is deleted, now that T215 is fixed and `…_in_no_run` has lost its mark. | Model-reviewed: stricter. Seeds 1 to 30 each have the limits that the deleted test put only on a total of 24. |

@@ -8,3 +8,93 @@ Current.
 
 [The last run at full size](a-million.md) served 97% of a million, with a write p99 of 28 s. It did not say what the machines could have done, or what they were doing meanwhile.
 One machine can't answer this, since its nodes share a kernel and have no links: **with a hundred nodes on machines of their own, what limits the load, how near to that limit is Baton, and who makes the tail?**
+
+## Method
+
+[`million-qemu.toml`](../workloads/million-qemu.toml) ran on 98 nodes of two shards and 100 hypervisors of six agents, with one controller. That is the full size: 600 hosts, 15,100 VMs and 40,200 volumes.
+A third of the hosts were drained, and a rack of ten nodes was cut off for good after 31 s. A node is a virtual machine with 6 cores and one virtual disk, and a hypervisor has 4 cores.
+All of a machine's traffic passes through a tunnel, which is one thread on its own cores. Neighbours take CPU from each machine, by amounts that shift within a minute. **Each set of machines differs, so only runs on one set compare.**
+
+- [`bare`](../crates/bench/examples/bare.rs) sends the same messages, evenly spread, and stores, sums and encrypts nothing. It ran for 12 s at each load, on the same machines.
+- [`machines.py`](../compare/machines.py) read each machine's kernel and Baton's metrics every second. [`echo.py`](../compare/echo.py) timed 4 KiB between hypervisors and nodes, and among the nodes.
+- The report gives each phase's finishing times. A request's stages come from counters in a throwaway build of 2d836a9a, which changed nothing else.
+
+## The table, at 2d836a9a
+
+One run. No promise was broken, and no target moved twice.
+
+### How long it took, and the limit
+
+| | Baton | The limit | How the limit is counted |
+| --- | --- | --- | --- |
+| Served of 1,000,000 IOPS | 871,871; 885,875 before the cut | 879,700 | `bare`, with no fault. It can't avoid a slow machine, so Baton can pass it |
+| 75 s of load, to its last answer | 127 s | 85 s | 75 s, divided by the share that `bare` served |
+| A write's p50; p99 | 102 ms; 54 s | 48 ms; 9.4 s | `bare`, whose queues had only 12 s in which to grow |
+| The same, once its VM has sent it | 44 ms; 1.0 s | | |
+| A request's mean, once its agent has sent it | 88 ms | 38 ms | The mean echo from a hypervisor, 14.6, and that between nodes, 23.1 |
+
+**These links can't carry a million.** Even at 700,000 `bare` served 96.8%, with a p99 of 4.1 s. At 500,000 it served 99.2%, with 0.84 s. The echo's p99 beside Baton's load was 60 ms.
+
+### When the hypervisors finished, in seconds
+
+| Phase | Least | Half | 90% | Last | Long tail |
+| --- | --- | --- | --- | --- | --- |
+| Creating and attaching, by the one controller | | | | 45.3 | |
+| Filling 61 GiB | 9.9, at the best node's 203 MB/s | 10.8 | 11.8 | 11.9 | 0.1 |
+| The load | 75 | 105.1 | 109.5 | 127.0 | 17.5 |
+| The drain's 5,031 moves | 62, by their schedule | 61.9 | 65.7 | 81.3 | 15.6 |
+| Reading 74 GiB back | Not counted | 3.5 | 4.1 | 11.2 | 7.1 |
+
+### What the machines did, in the 30 s before the cut
+
+No hypervisor had finished by then.
+
+| Cores, of 6 or 4 | Node: median; 90%; most | Hypervisor: median; 90%; most |
+| --- | --- | --- |
+| Computing in Baton, its system calls included | 1.13; 1.26; 1.42 | 0.64; 0.71; 0.76 |
+| Computing in the scripted VMs | | 0.27; 0.29; 0.32 |
+| Sending: the tunnel's one thread | 0.69; 0.73; 0.80 | 0.53; 0.57; 0.60 |
+| The kernel's own threads, for packets and the disk | 0.55; 0.60; 0.63 | 0.31; 0.33; 0.36 |
+| Taken by neighbours | 0.41; 1.43; 2.89 | 0.24; 0.82; 2.08 |
+| Baton's threads waiting for a CPU | 0.25; 0.38; 0.58 | 1.05; 1.59; 2.99 |
+| Idle | 2.36; 2.61; 2.83 | 1.50; 1.83; 2.19 |
+| The share of time in which the disk had work | 0.59; 0.66; 0.70 | |
+| MB/s received | 177; 194; 203 | 20; 24; 30 |
+
+A request cost nodes and agents about 200 µs. The controller used 0.55 cores. **So the machines mostly waited, and for each other:**
+
+| A write's mean wait, ms | All nodes | The worst node | The best |
+| --- | --- | --- | --- |
+| At its target, from arrival to answer | 92 | 387 | 14 |
+| Of that, held before it entered the log | **60** | 298 | 2 |
+| The target's own drive, in parallel | 1.1 | 2.5 | 0.6 |
+| A follower's acknowledgement, quick or slow | 43 | 102 | 19 |
+| For comparison, a read at its target | 26 | 54 | 12 |
+
+The last two columns are over the whole timed part.
+
+### Why the last were last
+
+- **Slower machines.** Fifteen nodes lost 1.3 cores or more to neighbours. Of the slowest 1% of disks, 140 of 153 had a replica on one of them. Only five were judged sick under the load, since the others stayed within four times their peers.
+- **Waiting for others.** Two thirds of a write's time was a target holding it back, since a follower lacked credit. That was often one follower, where the other would have done ([T215](bugs/T215-a-lossy-follower-holds-writes.md)).
+- **More work.** A disk gets 16 requests divided by their latency. The slowest 1% wanted a median of 136 a second, and their requests took 90 ms. What they could not send waited in their VMs, which is all of the p99.
+- **Not the fault.** The rack's loss cost about 8% of two seconds' requests, and 3% of the rate from then on.
+
+## What follows from it
+
+1. A follower's hiccup must not hold writes back: [running ahead](running-ahead.md).
+2. Busy volumes' targets must leave slow machines that are not sick: [spreading load](spreading-load.md).
+3. CPU and the disk are not the limit here. With the nodes' data in memory, twelve nodes had no better a tail.
+
+Tried on twelve nodes, in turns of 6 s within one run, four times each:
+
+| Trial | A request's mean, ms | A follower's acknowledgement |
+| --- | --- | --- |
+| None; the two echoes add up to 19.1 | 21.7 | 18.2 |
+| No credit on nodes' paths | 20.8 | 29.8 |
+| No credit, share or pace in agents | 19.0 | 16.4 |
+| CUBIC in place of BBR | 19.5 | 15.5 |
+| All three | 18.1 | 19.8 |
+| Those, and every read confirmed by both followers | 20.8 | 28.3 |
+
+None is beyond the noise. On such calm machines a request already takes little more than its two round trips.

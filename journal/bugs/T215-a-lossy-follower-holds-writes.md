@@ -1,6 +1,6 @@
 # T215: a follower that loses packets holds a volume's writes for 20 to 50 ms
 
-This bug is open. No answer is wrong.
+Fixed. No answer was wrong.
 
 ## How it showed
 
@@ -19,10 +19,8 @@ The target then looks again after half as long again, so it may notice late. A d
 | --- | --- |
 | Look again after an eighth, in `Followers::hold_back` | 6 of the 30 seeds failed, and the longest wait was 40 ms. Not kept: it is no cure, and it moved one seed of `targets_leave_a_node_that_loses_packets_though_every_drive_is_slow` past its limit. That test's diagnosis comes after about 6 of its 7 s, and was too late in 1 of 16 seeds. |
 | Hold no write for a follower that has lately had to retransmit | Not tried. |
+| **[Let writes run ahead](../running-ahead.md) of a follower's hiccup** | All 30 seeds pass. |
 
 ## Tests
 
-`a_follower_that_loses_packets_slows_small_writes_in_no_run`, which is expected to fail in one of 30 seeds.
-`a_follower_that_loses_packets_does_not_slow_small_writes_on_average` holds the totals of 24 seeds to the same limits.
-Its mean longest wait is 31 ms against 12.6, and it does 97.5% of the writes.
-Each of those runs must also do 93% of the writes, and wait under 60 ms. The worst run does 94.1%, and the longest wait is 45 ms.
+`a_follower_that_loses_packets_slows_small_writes_in_no_run`, over 30 seeds.

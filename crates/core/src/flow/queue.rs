@@ -11,6 +11,9 @@
 //! writes don't. A volume has one place in the queue, and goes to the back after each turn. So in deep
 //! overload all get equal turns, which is what P4 needs: a VM queues so many requests, not so many bytes.
 //!
+//! A volume that writes more bytes in small writes than in large ones is no bulk writer. Its large writes
+//! are due at once too, since its log is in order and its small ones would wait behind them.
+//!
 //! When it is the CPU that is short, all writes are due at once, and share the path by cost, as in
 //! self-clocked fair queueing. So a volume that has had less than the others goes ahead of them.
 
@@ -28,6 +31,8 @@ use crate::tuning::OVERDUE_AFTER;
 pub const LARGE_BYTES: usize = 32 * 1024;
 /// A volume's large writes are due this far apart, and sixteen times as often once its VM is overdue.
 const LARGE_INTERVAL: Duration = PATIENCE.saturating_mul(4);
+/// The most in large writes that a volume's small ones can make due at once.
+const SMALL_BYTES_MAX: usize = 8 * LARGE_BYTES;
 /// How much of its share a volume may save up, to go ahead with.
 const SAVED_BYTES_MAX: u64 = 4 * REQUEST_COST_BYTES as u64;
 /// Each background class is sure of one byte for every so many that the classes above it send.
@@ -65,6 +70,8 @@ pub struct Ticket(u64);
 pub struct Place {
     stage: Stage,
     large_sent_at: Time,
+    /// By how much its small writes have lately outweighed its large ones.
+    small_bytes: usize,
     /// How far it has used its share, on the scale of [`Queue::served`].
     served: u64,
     /// What is left of the turns that its last call gave it.
@@ -109,6 +116,7 @@ impl Place {
     fn urgency(&self, now: Time, demand: &Demand, ignores_size: bool) -> Urgency {
         let interval = match now - demand.backlogged_since >= OVERDUE_AFTER {
             _ if ignores_size || demand.bytes < LARGE_BYTES => Duration::ZERO,
+            _ if demand.bytes <= self.small_bytes => Duration::ZERO,
             true => LARGE_INTERVAL / 16,
             false => LARGE_INTERVAL,
         };
@@ -284,6 +292,9 @@ impl Queue {
         place.served = self.covered_at(place, bytes).min(self.served);
         if demand.bytes >= LARGE_BYTES {
             place.large_sent_at = now;
+            place.small_bytes = place.small_bytes.saturating_sub(bytes);
+        } else {
+            place.small_bytes = (place.small_bytes + bytes).min(SMALL_BYTES_MAX);
         }
         self.charge(demand.class, bytes);
     }
@@ -386,6 +397,21 @@ mod tests {
         let volumes = [(Class::Write, SMALL), (Class::Write, LARGE_BYTES)];
         assert_eq!(turns(&volumes, Duration::from_millis(1), false), [995, 5]);
         assert!((65..=80).contains(&turns(&volumes, Duration::from_millis(1), true)[1]));
+    }
+
+    #[test]
+    fn a_large_write_among_many_small_ones_is_due_at_once() {
+        let (mut queue, mut place) = (Queue::default(), Place::default());
+        let mut is_due = |bytes| {
+            let (volume, class) = (VolumeId(1), Class::Write);
+            let demand = Demand { volume, class, bytes, backlogged_since: START };
+            let is_due = place.urgency(START, &demand, false).due == START;
+            queue.note_sent(START, &mut place, &demand, bytes);
+            is_due
+        };
+        assert!(is_due(LARGE_BYTES) && !is_due(LARGE_BYTES));
+        assert!((0..LARGE_BYTES / SMALL).all(|_| is_due(SMALL)));
+        assert!(is_due(LARGE_BYTES) && !is_due(LARGE_BYTES));
     }
 
     #[test]

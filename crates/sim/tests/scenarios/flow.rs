@@ -120,32 +120,9 @@ fn a_bad_follower_does_not_slow_a_volume_whose_other_replicas_are_well() {
     }
 }
 
-/// T215's 50 ms, with some slack, since a change to stored sizes reshuffles the seeds.
-const LOSSY_WAIT_MAX: Duration = ms(60);
-
-/// T215 takes single runs past the usual limits, so those are demanded of the total. Each run has
-/// looser ones, which keep T215 from growing.
-#[test]
-fn a_follower_that_loses_packets_does_not_slow_small_writes_on_average() {
-    let seeds = 1..=24;
-    let runs = |fault| Vec::from_iter(seeds.clone().map(|seed| beside(fault, SMALL_WRITES, seed)));
-    let (lossy, dead) = std::thread::scope(|scope| {
-        let dead = scope.spawn(|| runs(Fault::Kill(2)));
-        (runs(LOSS), dead.join().unwrap())
-    });
-    for (seed, (&(done, longest), &(usual, _))) in seeds.zip(lossy.iter().zip(&dead)) {
-        assert!(done >= usual * 93 / 100, "seed {seed} did {done} writes, against {usual}");
-        assert!(longest < LOSSY_WAIT_MAX, "a write of seed {seed} took {longest:?}");
-    }
-    let total = |runs: Vec<(usize, Duration)>| {
-        runs.iter().fold((0, Duration::ZERO), |all, run| (all.0 + run.0, all.1 + run.1))
-    };
-    assert_as_good(total(lossy), total(dead));
-}
-
+/// T215.
 #[test]
 fn a_follower_that_loses_packets_slows_small_writes_in_no_run() {
-    baton_known_bug::known_bug!("T215" fails with "it is worse than a dead one");
     for seed in 1..=30 {
         let [lossy, dead] = [LOSS, Fault::Kill(2)].map(|it| beside(it, SMALL_WRITES, seed));
         assert_as_good(lossy, dead);

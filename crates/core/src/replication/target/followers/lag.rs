@@ -3,7 +3,7 @@
 
 use baton_proto::{Index, Time};
 
-use crate::tuning::STUCK_AFTER;
+use crate::tuning::{LASTING, STUCK_AFTER};
 
 /// One entry at a time is timed, from when it was the log's last until the follower has it.
 #[derive(Default)]
@@ -15,6 +15,11 @@ pub struct Lag {
 impl Lag {
     pub fn is_long(&self, now: Time) -> bool {
         self.timed.is_some_and(|(_, since)| self.was_long || now - since > STUCK_AFTER)
+    }
+
+    /// Whether it may be only a hiccup.
+    pub fn is_short(&self, now: Time) -> bool {
+        self.timed.is_none_or(|(_, since)| !self.was_long && now - since <= LASTING)
     }
 
     /// Called whenever the follower has `matched` more, or the log has a new `last`.

@@ -224,6 +224,7 @@ impl Followers {
                 && follower.standing == Standing::InQuorum
                 && !follower.has_moved
                 && follower.has_turns_to_send(cx, group)
+                && !self.may_run_ahead_of(cx, group, follower)
         };
         let Some(follower) = self.iter().find(sets_the_pace) else { return false };
         // If it has stopped, nothing else would make us review it.

@@ -29,7 +29,7 @@ use crate::tuning::{ANSWER_TIME, AWAY_FOR_GOOD, JITTER, STUCK_AFTER};
 pub enum Standing {
     /// Out of reach. It is sent nothing, and no log is kept for it.
     Away,
-    /// Its writes go first. The log is kept for it, and new writes wait while it lags.
+    /// Its writes go first. The log is kept for it, and new writes wait once it lags by more than a hiccup.
     InQuorum,
     /// Outside the quorum. It gets what others leave of its path, and log is kept while memory lasts.
     Trailing,
@@ -204,6 +204,16 @@ impl Followers {
     fn outrun(&self, cx: &Context, group: &Group, path: PathId, delay: Duration) -> bool {
         let is_ahead = |other, its| its <= delay / FAR_SLOWER && cx.scheduler().has_room(other);
         delay > QUEUED && self.majority_without(cx, group, path, is_ahead)
+    }
+
+    /// Whether the log can take up a follower's hiccup, while a quicker majority that has credit goes on.
+    pub(super) fn may_run_ahead_of(&self, cx: &Context, group: &Group, slow: &Follower) -> bool {
+        let waits = |path| self.iter().any(|it| it.sender.path() == path && it.sender.is_waiting());
+        let delay = slow.delay(cx, group);
+        let is_ahead = |other, its| its <= delay / 2 && !waits(other);
+        slow.lag.is_short(cx.now)
+            && cx.budget().can_spare_log()
+            && self.majority_without(cx, group, slow.sender.path(), is_ahead)
     }
 
     /// Whether the members in the quorum, on other paths, are a majority whose paths and delays suit.
