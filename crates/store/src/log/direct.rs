@@ -55,6 +55,7 @@ impl Directs {
         let are_neighbours = |a: &DirectWrite, b: &DirectWrite| {
             a.unit.start().plus(UNIT_BLOCKS) == b.unit.start()
                 && geometry.split(b.unit.number).1 > 0
+                && b.is_worth_joining_to(a)
         };
         while let Some((frame, writes)) = self.waiting.pop_front_if(|it| it.0 <= last) {
             for run in writes.chunk_by(are_neighbours) {

@@ -10,7 +10,7 @@
 //! ```
 
 use baton_proto::Position;
-use baton_proto::limits::BLOCK_BYTES;
+use baton_proto::limits::{BLOCK_BYTES, IO_BLOCKS_MAX};
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -146,6 +146,13 @@ impl DirectWrite {
         self.onward.slice(..UNIT_BYTES)
     }
 
+    /// Whether one operation should write both. It is not worth a copy of a long payload, which is
+    /// a tenth of what a stream costs a node (journal/large-requests.md).
+    pub fn is_worth_joining_to(&self, earlier: &Self) -> bool {
+        self.onward.len() < IO_BLOCKS_MAX as usize * BLOCK_BYTES
+            || self.onward.as_ptr() == earlier.onward[UNIT_BYTES..].as_ptr()
+    }
+
     /// The data of them all. It is not copied if it lies in one piece of aligned memory, as a
     /// payload from the network does.
     pub fn join(run: &[Self]) -> Aligned {
@@ -259,6 +266,16 @@ impl Frame {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_long_payload_is_not_copied_in_order_to_join_another() {
+        let unit = Unit { drive: 1.try_into().unwrap(), number: 0 };
+        let write = |onward| DirectWrite::new(unit, 0, Sum::NONE, onward);
+        let [short, long] = [1, 8].map(|units| Bytes::from(vec![0; units * UNIT_BYTES]));
+        let [rest, short, long] = [long.slice(UNIT_BYTES..), short, long].map(write);
+        assert!(short.is_worth_joining_to(&long) && rest.is_worth_joining_to(&long));
+        assert!(!long.is_worth_joining_to(&short));
+    }
 
     #[test]
     fn direct_writes_are_copied_unless_they_are_one_aligned_piece() {
