@@ -227,16 +227,6 @@ impl Deframer {
     }
 }
 
-pub(crate) struct Feeder<'a, F>(pub &'a mut Deframer, pub F);
-impl<F: FnMut(&[u8], Vec<Buffer>) -> Result<(), Fault>> crate::records::Sink for Feeder<'_, F> {
-    fn take(&mut self, plain: &[u8]) -> Result<(), Fault> { self.0.feed(plain, &mut self.1) }
-    fn room(&mut self, bytes: usize) -> Option<&mut [u8]> {
-        if bytes - 1 > self.0.bulk_missing || baton_proto::trial!("TR_INPLACE") { return None; }
-        Some(self.0.bulk.last_mut()?.spare(bytes))
-    }
-    fn advance(&mut self, bytes: usize) { self.0.bulk.last_mut().unwrap().grow(bytes); self.0.bulk_missing -= bytes; }
-}
-
 fn take_up_to<'a>(bytes: &mut &'a [u8], count: usize) -> &'a [u8] {
     bytes.split_off(..count.min(bytes.len())).expect("it is no longer")
 }

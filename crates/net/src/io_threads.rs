@@ -117,7 +117,6 @@ impl IoThreads {
 impl Shared {
     /// A thread's life, which ends with the endpoint's.
     fn serve(&self) {
-        if let Ok(cpus) = rustix::thread::sched_getaffinity(Some(rustix::process::getpid())) { rustix::thread::sched_setaffinity(None, &cpus).ok(); }
         let mut scratch = Scratch::new();
         let next = || self.loans.lock().expect("no thread panics while it waits").recv();
         while let Ok((token, connection)) = next() {

@@ -1,20 +1,19 @@
 //! TLS 1.3's records (RFC 8446, section 5), sealed and opened where they lie.
 //!
-//! rustls does the handshake, and derives every key. To seal a record it would allocate and copy twice,
-//! so records are done here, as rustls's kernel API intends. That API also leaves to us the messages that
-//! may follow a handshake: tickets, key updates and alerts.
-//!
-//! The cipher is AWS-LC's, which is faster than `ring`'s and needs no copy of its input. See journal/large-requests.md.
+//! rustls does the handshake, derives every key, and opens records. To seal one it would allocate and
+//! copy twice, so that is done here with the same `ring` call, as rustls's kernel API intends. That
+//! API also leaves to us the messages that may follow a handshake: tickets, key updates and alerts.
 
 use std::io;
+use std::mem;
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
 use rustls::client::ClientConnectionData;
-use rustls::crypto::cipher::{self, Iv};
+use rustls::crypto::cipher::{self, AeadKey, InboundOpaqueMessage, Iv, MessageDecrypter};
 use rustls::kernel::KernelConnection;
 use rustls::server::ServerConnectionData;
 use rustls::{AlertDescription, ConnectionTrafficSecrets, ContentType, Error, ExtractedSecrets};
-use rustls::{HandshakeType, InvalidMessage, PeerMisbehaved, Tls13CipherSuite};
+use rustls::{HandshakeType, InvalidMessage, ProtocolVersion, Tls13CipherSuite};
 
 use crate::fault::Fault;
 
@@ -33,59 +32,15 @@ pub(crate) enum Schedule {
 }
 
 pub(crate) struct Records {
-    sealing: Key,
-    /// The sealing key is replaced before a record with this number or a later one.
+    sealing: (LessSafeKey, Iv),
+    /// The number of the next record under the present key. It makes the nonce.
+    sealed: u64,
+    /// The key is replaced before a record with this number or a later one.
     update_at: u64,
-    opening: Key,
+    opening: Box<dyn MessageDecrypter>,
+    opened: u64,
     suite: &'static Tls13CipherSuite,
     schedule: Box<Schedule>,
-}
-
-/// That of one direction.
-struct Key {
-    cipher: LessSafeKey,
-    ring: ring::aead::LessSafeKey,
-    iv: Iv,
-    /// The number of the next record under this key. It makes the nonce.
-    next: u64,
-}
-
-impl Key {
-    fn new((next, secrets): (u64, ConnectionTrafficSecrets)) -> Self {
-        let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
-            unreachable!("only AES-128-GCM is offered");
-        };
-        let ring = ring::aead::LessSafeKey::new(ring::aead::UnboundKey::new(&ring::aead::AES_128_GCM, key.as_ref()).unwrap());
-        let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).expect("it is that cipher's key");
-        Self { ring, cipher: LessSafeKey::new(key), iv, next }
-    }
-
-    fn take_nonce(&mut self) -> Nonce {
-        self.next += 1;
-        Nonce::assume_unique_for_key(cipher::Nonce::new(&self.iv, self.next - 1).0)
-    }
-}
-
-/// Where opened records go.
-pub(crate) trait Sink {
-    fn take(&mut self, plain: &[u8]) -> Result<(), Fault>;
-    fn room(&mut self, _bytes: usize) -> Option<&mut [u8]> {
-        None
-    }
-    fn advance(&mut self, _bytes: usize) {}
-}
-
-impl<F: FnMut(&[u8]) -> Result<(), Fault>> Sink for F {
-    fn take(&mut self, plain: &[u8]) -> Result<(), Fault> {
-        self(plain)
-    }
-}
-
-/// An opened record is its content, that one's type, and any number of zeros.
-fn unpad(plain: &[u8]) -> Result<(ContentType, &[u8]), Error> {
-    let end = plain.iter().rposition(|&byte| byte != 0);
-    let end = end.ok_or(PeerMisbehaved::IllegalTlsInnerPlaintext)?;
-    Ok((plain[end].into(), &plain[..end]))
 }
 
 impl Records {
@@ -96,9 +51,11 @@ impl Records {
         };
         let suite = suite.tls13().expect("only TLS 1.3 is offered");
         Self {
-            sealing: Key::new(tx),
+            sealing: sealing_key(tx.1),
+            sealed: tx.0,
             update_at: records_per_key(suite),
-            opening: Key::new(rx),
+            opening: opening_key(suite, rx.1),
+            opened: rx.0,
             suite,
             schedule: schedule.into(),
         }
@@ -108,7 +65,7 @@ impl Records {
     pub fn open(
         &mut self,
         input: &mut [u8],
-        mut sink: impl Sink,
+        mut deliver: impl FnMut(&[u8]) -> Result<(), Fault>,
     ) -> Result<usize, Fault> {
         let mut taken = 0;
         while let Some((header, rest)) = input[taken..].split_first_chunk_mut::<HEADER_BYTES>() {
@@ -119,21 +76,13 @@ impl Records {
                 return Err(Error::PeerSentOversizedRecord.into());
             }
             let Some(body) = rest.get_mut(..length) else { break };
-            let (nonce, aad) = (self.opening.take_nonce(), Aad::from(*header));
-            if baton_proto::trial!("TR_AWS") && length > 1024 && let Some(room) = sink.room(length - MAX_TAG_LEN) {
-                let (sealed, tag) = body.split_at(length - MAX_TAG_LEN);
-                let opened = self.opening.cipher.open_separate_gather(nonce, aad, sealed, tag, room);
-                opened.map_err(|_| Error::DecryptError)?;
-                match unpad(room)? {
-                    (ContentType::ApplicationData, content) => { let n = content.len(); sink.advance(n) }
-                    (kind, content) => self.handle_control(kind, content)?,
-                }
-            } else {
-                let opened = if baton_proto::trial!("TR_AWS") { self.opening.cipher.open_in_place(nonce, aad, body).map_err(drop) } else { self.opening.ring.open_in_place(ring::aead::Nonce::assume_unique_for_key(*nonce.as_ref()), ring::aead::Aad::from(*header), body).map_err(drop) };
-                match unpad(opened.map_err(|_| Error::DecryptError)?)? {
-                    (ContentType::ApplicationData, content) => sink.take(content)?,
-                    (kind, content) => self.handle_control(kind, content)?,
-                }
+            let (kind, version) = (ContentType::ApplicationData, ProtocolVersion::TLSv1_2);
+            let record = InboundOpaqueMessage::new(kind, version, body);
+            let record = self.opening.decrypt(record, self.opened)?;
+            self.opened += 1;
+            match record.typ {
+                ContentType::ApplicationData => deliver(record.payload)?,
+                kind => self.handle_control(kind, record.payload)?,
             }
             taken += HEADER_BYTES + length;
         }
@@ -174,10 +123,11 @@ impl Records {
                     end.handle_new_session_ticket(body)?;
                 }
                 (HandshakeType::KeyUpdate, &[wants_ours @ (0 | 1)], end) if rest.is_empty() => {
-                    self.opening = Key::new(match end {
+                    let (first, secrets) = match end {
                         Schedule::Dialler(end) => end.update_rx_secret(),
                         Schedule::Acceptor(end) => end.update_rx_secret(),
-                    }?);
+                    }?;
+                    (self.opened, self.opening) = (first, opening_key(self.suite, secrets));
                     if wants_ours == 1 {
                         self.update_at = 0;
                     }
@@ -211,37 +161,17 @@ impl Sealer<'_> {
 
     #[inline(never)]
     fn put_across_records(&mut self, mut bytes: &[u8]) {
-        while baton_proto::trial!("TR_AWS") && let Some(content) = bytes.split_off(..PLAIN_BYTES_MAX) {
-            self.begin_next();
-            self.close_with(content);
-        }
         while bytes.len() > self.limit - self.end {
-            self.put(bytes.split_off(..self.limit - self.end).expect("it is longer"));
-            self.begin_next();
+            let (fitting, rest) = bytes.split_at(self.limit - self.end);
+            self.put(fitting);
+            bytes = rest;
+            self.close(ContentType::ApplicationData);
+            if self.records.sealed >= self.records.update_at {
+                self.update_key();
+            }
+            self.begin();
         }
         self.put(bytes);
-    }
-
-    fn begin_next(&mut self) {
-        self.close(ContentType::ApplicationData);
-        if self.records.sealing.next >= self.records.update_at {
-            self.update_key();
-        }
-        self.begin();
-    }
-
-    /// Fills a record that has just begun, and seals it straight from where its content lies.
-    fn close_with(&mut self, content: &[u8]) {
-        let header = cipher::make_tls13_aad(content.len() + TRAILER_BYTES);
-        self.output[self.start..self.end].copy_from_slice(&header);
-        let body = &mut self.output[self.end..][..content.len() + TRAILER_BYTES];
-        let (sealed, trailer) = body.split_at_mut(content.len());
-        let (key, kind) = (&mut self.records.sealing, [ContentType::ApplicationData.into()]);
-        let (nonce, aad) = (key.take_nonce(), Aad::from(header));
-        let result = key.cipher.seal_out_of_place_scatter(nonce, aad, content, sealed, &kind, trailer);
-        result.expect("a record is far below the cipher's limit");
-        self.end += content.len() + TRAILER_BYTES;
-        (self.start, self.limit) = (self.end, self.end);
     }
 
     fn begin(&mut self) {
@@ -260,14 +190,10 @@ impl Sealer<'_> {
         self.put(&[kind.into()]);
         let (header, content) = self.output[self.start..self.end].split_at_mut(HEADER_BYTES);
         header.copy_from_slice(&cipher::make_tls13_aad(content.len() + MAX_TAG_LEN));
-        let nonce = self.records.sealing.take_nonce();
-        if !baton_proto::trial!("TR_AWS") {
-            let tag = self.records.sealing.ring.seal_in_place_separate_tag(ring::aead::Nonce::assume_unique_for_key(*nonce.as_ref()), ring::aead::Aad::from(header), content).unwrap();
-            self.put(tag.as_ref());
-            (self.start, self.limit) = (self.end, self.end);
-            return;
-        }
-        let tag = self.records.sealing.cipher.seal_in_place_separate_tag(nonce, Aad::from(header), content);
+        let Records { sealing: (key, iv), sealed, .. } = self.records;
+        let number = mem::replace(sealed, *sealed + 1);
+        let nonce = Nonce::assume_unique_for_key(cipher::Nonce::new(iv, number).0);
+        let tag = key.seal_in_place_separate_tag(nonce, Aad::from(header), content);
         self.put(tag.expect("a record is far below the cipher's limit").as_ref());
         (self.start, self.limit) = (self.end, self.end);
     }
@@ -282,7 +208,8 @@ impl Sealer<'_> {
             Schedule::Dialler(end) => end.update_tx_secret(),
             Schedule::Acceptor(end) => end.update_tx_secret(),
         };
-        records.sealing = Key::new(next.expect("TLS 1.3 always has a next key"));
+        let (first, secrets) = next.expect("TLS 1.3 always has a next key");
+        (records.sealed, records.sealing) = (first, sealing_key(secrets));
         records.update_at = records_per_key(records.suite);
     }
 }
@@ -290,6 +217,27 @@ impl Sealer<'_> {
 /// The key update is the last record that a key may seal.
 fn records_per_key(suite: &Tls13CipherSuite) -> u64 {
     suite.common.confidentiality_limit - 1
+}
+
+fn sealing_key(secrets: ConnectionTrafficSecrets) -> (LessSafeKey, Iv) {
+    let (key, iv) = unpack(secrets);
+    let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).expect("it is that cipher's key");
+    (LessSafeKey::new(key), iv)
+}
+
+fn opening_key(
+    suite: &Tls13CipherSuite,
+    secrets: ConnectionTrafficSecrets,
+) -> Box<dyn MessageDecrypter> {
+    let (key, iv) = unpack(secrets);
+    suite.aead_alg.decrypter(key, iv)
+}
+
+fn unpack(secrets: ConnectionTrafficSecrets) -> (AeadKey, Iv) {
+    match secrets {
+        ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (key, iv),
+        _ => unreachable!("only AES-128-GCM is offered"),
+    }
 }
 
 impl io::Write for Sealer<'_> {

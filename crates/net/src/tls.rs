@@ -97,7 +97,7 @@ impl Tls {
         &mut self,
         input: &mut [u8],
         reply: &mut Vec<u8>,
-        deliver: impl crate::records::Sink,
+        deliver: impl FnMut(&[u8]) -> Result<(), Fault>,
     ) -> Result<usize, Fault> {
         match self {
             Self::Secure(records, _) => records.open(input, deliver),
@@ -110,7 +110,7 @@ impl Tls {
         &mut self,
         input: &mut [u8],
         reply: &mut Vec<u8>,
-        mut deliver: impl crate::records::Sink,
+        mut deliver: impl FnMut(&[u8]) -> Result<(), Fault>,
     ) -> Result<usize, Fault> {
         let Self::Securing(mut handshake) = mem::replace(self, Self::Failed) else {
             return Err(Fault::Closed);
@@ -122,7 +122,7 @@ impl Tls {
             false => handshake.finish()?,
         };
         // Only now, so that a greeting that is refused can be answered.
-        deliver.take(&plain).map(|()| taken)
+        deliver(&plain).map(|()| taken)
     }
 }
 

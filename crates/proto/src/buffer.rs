@@ -33,13 +33,6 @@ impl Buffer {
         self.memory.extend_from_slice(bytes);
     }
 
-    #[allow(unsafe_code)]
-    pub fn spare(&mut self, bytes: usize) -> &mut [u8] {
-        let s = &mut self.memory.spare_capacity_mut()[..bytes];
-        unsafe { std::slice::from_raw_parts_mut(s.as_mut_ptr().cast(), bytes) }
-    }
-    #[allow(unsafe_code)]
-    pub fn grow(&mut self, bytes: usize) { unsafe { self.memory.set_len(self.memory.len() + bytes) } }
     /// Cuts it short, or fills it out with zeros.
     pub fn resize(&mut self, bytes: usize) {
         self.make_room(bytes);
@@ -125,27 +118,4 @@ impl fmt::Debug for Aligned {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Aligned({} bytes)", self.len())
     }
-}
-
-#[macro_export]
-macro_rules! trial { ($n:literal) => {{ static V: std::sync::OnceLock<bool> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var_os($n).is_some()) }} }
-
-/// Sums, by 100 ms.
-#[derive(Default)]
-pub struct Trace { at: Option<std::time::Instant>, sums: [(u64, u64); 4], sched: [u64; 3] }
-thread_local!(static TRACE: std::cell::RefCell<Trace> = Default::default());
-pub fn trace(who: &str, kind: usize, us: u64) {
-    TRACE.with_borrow_mut(|t| {
-        t.sums[kind].0 += 1; t.sums[kind].1 += us;
-        let took = t.at.get_or_insert_with(std::time::Instant::now).elapsed();
-        if took.as_millis() >= 100 {
-            let s: Vec<u64> = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap().split_whitespace().map(|x| x.parse().unwrap()).collect();
-            if t.sums[0].0 + t.sums[1].0 > 400 && took.as_millis() < 120 && t.sched[0] > 0 {
-                use std::io::Write;
-                let line = format!("{who} {} {} {} {} {}\n", took.as_micros(), (s[0] - t.sched[0]) / 1000, (s[1] - t.sched[1]) / 1000, s[2] - t.sched[2], t.sums.map(|x| format!("{} {}", x.0, x.1)).join(" "));
-                std::fs::OpenOptions::new().append(true).create(true).open(std::env::var("TR_TRACE").unwrap()).unwrap().write_all(line.as_bytes()).unwrap();
-            }
-            *t = Trace { at: Some(std::time::Instant::now()), sums: Default::default(), sched: [s[0], s[1], s[2]] };
-        }
-    })
 }

@@ -26,9 +26,7 @@ impl Endpoint {
         work: fn(&mut Connection, &mut Scratch) -> Result<usize, Fault>,
     ) -> Result<usize, Fault> {
         let line = self.lines.get_mut(&token).expect("only an open line has bulk data");
-        static AGENT: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
-        let is_agent = *AGENT.get_or_init(|| std::env::args().nth(1).unwrap() == "host");
-        let Some(threads) = self.io_threads.as_mut().filter(|_| line.party().is_some_and(|it| is_agent || baton_proto::trial!("TR_PEERS") || matches!(it, baton_proto::Party::Host(_)))) else {
+        let Some(threads) = self.io_threads.as_mut().filter(|_| line.party().is_some()) else {
             return work(&mut line.connection, &mut self.scratch);
         };
         if threads.try_lend(self.now, token, &mut line.connection) {
