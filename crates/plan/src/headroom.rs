@@ -34,6 +34,8 @@ const GAP: f64 = 1.75;
 /// noise can't carry it over.
 const GAP_LEFT: f64 = 1.35;
 const SETTLING: usize = 3 * WINDOW;
+/// Meanwhile its last two reports are enough, if their delay is this many times what would be needed.
+const SUDDEN: f64 = 3.0;
 /// It is also longer by this much.
 const GAP_US: f64 = 1_000.0;
 /// A taker whose turns take this much of its time counts as twice as slow.
@@ -194,7 +196,14 @@ impl Gauge {
     }
 
     fn as_giver(&self, typical_us: f64) -> Option<Giver> {
-        let delay_us = self.at_least(|it| it.delay_us)?;
+        // A link shows no queue until it is full. So a taker may have taken too much, and then can't wait.
+        let sudden_us = match self.since_step {
+            Some(REPORTS_TO_SHOW..) => {
+                self.samples.iter().take(2).map(|it| it.delay_us).reduce(f64::min)?
+            }
+            _ => 0.0,
+        };
+        let delay_us = self.at_least(|it| it.delay_us)?.max(sudden_us / SUDDEN);
         let gap = if self.since_step.is_some() { GAP_LEFT } else { GAP };
         let giver = Giver {
             delay_us,

@@ -8,8 +8,9 @@ use baton_proto::activity::COOL_DOWN;
 use baton_proto::limits::REPLICAS;
 use baton_proto::{ReplicaId, Time};
 
-/// A target that has taken over from another is not offered for balancing until it is this old.
-const TENURE_MIN: Duration = Duration::from_secs(20);
+/// A target that has taken over from another is not offered for balancing until it is this old. By then
+/// it has served the backlog of the change, and its reports show its own work.
+const TENURE_MIN: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Tenures {

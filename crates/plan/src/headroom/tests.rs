@@ -134,6 +134,18 @@ fn the_busiest_targets_leave_nodes_whose_cores_are_stolen_and_noise_moves_few_ot
 }
 
 #[test]
+fn a_taker_that_turns_out_to_have_no_room_passes_targets_on_at_once() {
+    let mut model = Model::new(0);
+    model.offer(0.6);
+    model.nodes[0].capacity /= 2.0;
+    model.run(6);
+    let taker = model.transfers[0].to;
+    model.nodes[taker.node.0 as usize].extra_us = 50_000.0;
+    model.run(2);
+    assert!(model.transfers.iter().any(|it| it.from == taker));
+}
+
+#[test]
 fn no_target_goes_to_a_node_that_is_drained_or_was_lately_sick() {
     let mut model = Model::new(0);
     model.offer(0.6);
