@@ -9,7 +9,7 @@ use crate::{FollowedBackup, Origin, words};
 #[serde(deny_unknown_fields)]
 pub struct NewVolume {
     pub name: String,
-    /// A positive multiple of 4 KiB. A clone may leave it out, or be larger than its snapshot.
+    /// A positive multiple of 512 bytes, or of 4 KiB before cluster version 21. A clone may leave it out, or be larger than its snapshot.
     pub size_bytes: Option<u64>,
     /// Makes it a clone, which starts with that snapshot's data.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -1,6 +1,7 @@
 //! What a backup reads from, what a restore writes to, and who is told how far they are.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use crate::{Bulk, Map, Result};
 
@@ -46,5 +47,49 @@ impl Sink for Bulk {
 
     fn zero(&self, ranges: &[Range<u64>]) -> Result<()> {
         Ok(self.zero(ranges)?)
+    }
+}
+
+/// A repository holds whole blocks, and a disk may end within its last. The rest of that one reads as
+/// zeros, and is never written.
+pub(crate) struct WholeBlocks<T: ?Sized> {
+    disk: Arc<T>,
+    size_bytes: u64,
+}
+
+impl<T: ?Sized> WholeBlocks<T> {
+    pub fn new(disk: Arc<T>, size_bytes: u64) -> Self {
+        Self { disk, size_bytes }
+    }
+
+    fn within(&self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
+        ranges.iter().map(|it| it.start..it.end.min(self.size_bytes)).collect()
+    }
+}
+
+impl Source for WholeBlocks<dyn Source> {
+    fn map(&self, bytes: Range<u64>) -> Result<Map> {
+        self.disk.map(bytes)
+    }
+
+    fn read(&self, ranges: &[Range<u64>]) -> Result<Vec<u8>> {
+        let mut data = self.disk.read(&self.within(ranges))?;
+        let beyond = ranges.last().map_or(0, |it| it.end.saturating_sub(self.size_bytes));
+        data.resize(data.len() + beyond as usize, 0);
+        Ok(data)
+    }
+}
+
+impl Sink for WholeBlocks<dyn Sink> {
+    fn write(&self, data: &[u8], parts: &[(u64, Range<usize>)]) -> Result<()> {
+        let within = |(offset, part): &(u64, Range<usize>)| {
+            let length = (part.len() as u64).min(self.size_bytes.saturating_sub(*offset));
+            (*offset, part.start..part.start + length as usize)
+        };
+        self.disk.write(data, &Vec::from_iter(parts.iter().map(within)))
+    }
+
+    fn zero(&self, ranges: &[Range<u64>]) -> Result<()> {
+        self.disk.zero(&self.within(ranges))
     }
 }

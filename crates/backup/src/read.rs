@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::disk::WholeBlocks;
 use crate::page::{self, BLOCK_BYTES, ObjectId, Pack, Page, Place};
 use crate::tasks::{PACKS_AT_ONCE, PAGES_AT_ONCE, blocking, each};
 use crate::{BackupId, Disk, Error, Progress, Result, Sink, Vm};
@@ -78,6 +79,7 @@ impl Vm {
         progress: Arc<dyn Progress>,
         on_damage: OnDamage,
     ) -> Result<(u64, Vec<Lost>)> {
+        let sink: Arc<dyn Sink> = Arc::new(WholeBlocks::new(sink, disk.size_bytes));
         let page_of = |disk: &Disk, number| {
             disk.pages.get(&number).copied().map_or(Before::Zeros, Before::Backup)
         };

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use baton_api::Limits;
 
 use crate::audit::Audit;
+use crate::disk::WholeBlocks;
 use crate::hold::Kept;
 use crate::page::{self, BLOCK_BYTES, ObjectId, PAGE_BLOCKS, Pack, Page, Place, RunId};
 use crate::read::damage_apart;
@@ -196,11 +197,12 @@ impl Writer {
         new: &NewDisk,
         before: Option<&Disk>,
     ) -> Result<Vec<Option<WrittenPage>>> {
-        assert!(new.size_bytes.is_multiple_of(BLOCK_BYTES as u64), "a volume is whole blocks long");
+        let source: Arc<dyn Source> =
+            Arc::new(WholeBlocks::new(new.source.clone(), new.size_bytes));
         let job = |(number, span)| {
             let fingerprint = before.and_then(|it| it.fingerprints.get(&number)).cloned();
             let before = before.and_then(|it| it.pages.get(&number)).copied();
-            self.clone().page(new.source.clone(), span, before, fingerprint)
+            self.clone().page(source.clone(), span, before, fingerprint)
         };
         each(PAGES_AT_ONCE, page::spans(new.size_bytes).map(job).collect()).await
     }

@@ -1,7 +1,8 @@
 //! New volumes that a restore or an import fills. Nothing else can attach or snapshot them meanwhile.
 
-use baton_api::{Client, Meant, NewSnapshot, NewVolume, Volume, VolumeChange};
+use baton_api::{Client, Meant, NewSnapshot, NewVolume, Versions, Volume, VolumeChange};
 use baton_proto::Version;
+use baton_proto::limits::{BLOCK_BYTES, SECTOR_BYTES};
 
 use crate::image::unique;
 
@@ -13,21 +14,40 @@ pub struct Filler<'a> {
     name: String,
     /// Controllers of release 0.3.0 take no mark.
     marks: bool,
+    /// What a size must be a multiple of.
+    size_step: u64,
 }
 
 impl<'a> Filler<'a> {
     pub async fn new(api: &'a Client, command: &str) -> Result<Self> {
         let name = unique(&format!("unfinished-{command}"));
         assert!(baton_api::is_filler(&name), "the controllers know {name} for what it is");
-        let groups = api.versions().await?.groups;
+        let Versions { cluster, groups } = api.versions().await?;
+        let size_step =
+            if cluster >= Version::SECTOR_SIZES.0 { SECTOR_BYTES } else { BLOCK_BYTES as u64 };
         let controllers = groups.iter().filter(|it| !it.controllers.is_empty());
         let mut builds = controllers.filter_map(|it| it.build.as_ref());
-        Ok(Self { api, name, marks: builds.all(|it| it.newest >= Version::RESTORED_VOLUMES.0) })
+        Ok(Self {
+            api,
+            name,
+            size_step,
+            marks: builds.all(|it| it.newest >= Version::RESTORED_VOLUMES.0),
+        })
     }
 
     /// What its attachment must be called.
     pub fn name(&self) -> &str {
         &self.name
+    }
+
+    /// That of the smallest volume which holds so many bytes.
+    pub fn size_for(&self, bytes: u64) -> u64 {
+        bytes.next_multiple_of(self.size_step)
+    }
+
+    pub async fn grow(&self, volume: &Volume, bytes: u64) -> Result<()> {
+        let change = VolumeChange { size_bytes: Some(bytes), ..VolumeChange::default() };
+        self.api.meaning(Meant::id(volume.id)).change_volume(&volume.name, &change).await.map(drop)
     }
 
     /// Fails if the volume exists, unless this run has made it.

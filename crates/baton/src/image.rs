@@ -9,7 +9,7 @@ use std::path::{self, Path, PathBuf};
 
 use baton_api::{Client, Code, CopyFilter, Meant, NewRemnantExport, RemnantExport, Volume};
 use baton_backup::Sink;
-use baton_proto::limits::{BLOCK_BYTES, SNAPSHOTS_MAX};
+use baton_proto::limits::{BLOCK_BYTES, SECTOR_BYTES, SNAPSHOTS_MAX};
 use baton_proto::union;
 use indicatif::ProgressBar;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -19,17 +19,18 @@ use crate::draft::Draft;
 use crate::error::Error;
 use crate::filler::Filler;
 use crate::output::{BYTES, Output};
+use crate::pipe::Pipe;
 use crate::remote::if_found;
 use crate::sums::{Contents, NO_BASE};
 use crate::tool::{Interruptions, QEMU_IMG, check_in_reach, check_serves, open_export};
-use crate::unpack::unpack;
+use crate::unpack::{spool, unpack};
 use crate::{foreign, headers, size};
 
 #[derive(clap::Args)]
 pub struct Import {
     /// The new volume
     name: String,
-    /// The file to read, which may end in .gz, .xz or .ova. Of a chain of backups, the last
+    /// The file to read, which may end in .gz, .xz or .ova. Of a chain of backups, the last. `-` is the standard input
     image: PathBuf,
     /// The host agent that runs on this machine
     #[arg(long)]
@@ -38,7 +39,7 @@ pub struct Import {
     /// otherwise raw]
     #[arg(long)]
     format: Option<Format>,
-    /// The volume's size [default: the image's]
+    /// The volume's size. A raw image from a pipe must be exactly this long [default: the image's]
     #[arg(long, value_parser = size::parse)]
     size: Option<u64>,
     /// Which file of an .ova that has several disks
@@ -68,36 +69,38 @@ impl Import {
     pub async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
         let mut interruptions = Interruptions::catch()?;
         let bar = out.progress("unpacking".into(), u64::MAX, "{bytes}");
-        let file = interruptions.cut_short(unpack(&self.image, self.disk.as_deref(), &bar)).await?;
+        let file = match Pipe::open(&self.image)? {
+            Some(_) if self.disk.is_some() || self.snapshots => {
+                return Err(Error::Usage(
+                    "--disk and --snapshots need a file, and not a pipe".into(),
+                ));
+            }
+            Some(pipe)
+                if self
+                    .format
+                    .or(Format::named_by(&self.image))
+                    .is_none_or(|it| it == Format::Raw) =>
+            {
+                bar.finish_and_clear();
+                return self.stream(pipe, interruptions, api, out).await;
+            }
+            // Any other format is read out of order.
+            Some(mut pipe) => interruptions.cut_short(spool(&self.image, &mut pipe, &bar)).await?,
+            None => {
+                interruptions.cut_short(unpack(&self.image, self.disk.as_deref(), &bar)).await?
+            }
+        };
         let image = Chain::open(&file.path, self.format.or(Format::named_by(&file.path)))?;
-        let needed = image.size_bytes().await?;
-        let size = self.size.unwrap_or(needed.next_multiple_of(BLOCK_BYTES as u64));
+        let (needed, filler) = (image.size_bytes().await?, Filler::new(api, "import").await?);
+        let size = self.size.unwrap_or(filler.size_for(needed));
         if size < needed {
             return Err(Error::Usage(format!("the image needs {}", size::show(needed))));
         }
-        // Only a new volume is known to be all zeros, and is ours to delete if the copy fails.
-        let filler = Filler::new(api, "import").await?;
-        let maybe_left =
-            |cause| Error::MaybeLeft { name: self.name.clone(), cause: Box::new(cause) };
-        let exists = || Error::Conflict(format!("{} exists; import to a new name", self.name));
-        // So that no volume which was there before is taken for a leftover.
-        match api.volume(&self.name).await {
-            Err(error) if error.code().map(Code::status) == Some(404) => {}
-            Err(error) => return Err(error.into()),
-            Ok(_) => return Err(exists()),
-        }
+        self.check_unused(api).await?;
         let links = if self.snapshots { self.links(api, &image, size).await? } else { Vec::new() };
         interruptions.cut_short(image.verify()).await?;
-        let volume = match filler.create(&self.name, size, None).await {
-            Err(error) if error.code().map(Code::status) == Some(409) => return Err(exists()),
-            Err(error) => {
-                let error = Error::from(error);
-                return Err(if error.is_unanswered() { maybe_left(error) } else { error });
-            }
-            Ok(volume) => volume,
-        };
         let bar = out.progress(format!("importing {}", self.name), needed, BYTES);
-        let copy = async |uri: &str| {
+        let copy = async |volume: &Volume, uri: &str| {
             let options = ["-n", "--target-is-zero", "-W", "-f", image.format.name(), "-O", "raw"];
             let source = image.source()?;
             let copy = async {
@@ -109,17 +112,101 @@ impl Import {
                 for (snapshot, link) in &links {
                     write_link(link, earlier_bytes, &*export, &bar).await?;
                     earlier_bytes = link.size_bytes;
-                    filler.take_snapshot(snapshot, &volume).await?;
+                    filler.take_snapshot(snapshot, volume).await?;
                 }
                 Ok(())
             };
             interruptions.cut_short(copy).await?;
-            image.check_unchanged()?;
+            image.check_unchanged()
+        };
+        self.fill(api, &filler, size, &links, copy).await?;
+        out.one(api.volume(&self.name).await?)
+    }
+
+    /// Copies a raw image as it arrives. With no size given, the volume grows with it.
+    async fn stream(
+        &self,
+        mut pipe: Pipe,
+        mut interruptions: Interruptions,
+        api: &Client,
+        out: Output,
+    ) -> Result<(), Error> {
+        let filler = Filler::new(api, "import").await?;
+        self.check_unused(api).await?;
+        let mut piece = interruptions.cut_short(pipe.next_piece()).await?;
+        if piece.is_empty() {
+            return Err(Error::Usage("the pipe is empty".into()));
+        }
+        if let Some(why) = foreign::objection(&self.image, &piece, piece.len() as u64, self.format)
+        {
+            return Err(Error::Usage(format!("what the pipe brings {why}")));
+        }
+        let mut size = self.size.unwrap_or(filler.size_for(piece.len() as u64));
+        let bar = out.progress(format!("importing {}", self.name), u64::MAX, "{bytes}");
+        let misfit = |how| Error::Usage(format!("the pipe has brought {how} than --size says"));
+        let first_size = size;
+        let copy = async |volume: &Volume, uri: &str| {
+            let mut at = 0;
+            while !piece.is_empty() {
+                let end = at + piece.len() as u64;
+                if end > size && self.size.is_some() {
+                    return Err(misfit("more"));
+                } else if end > size {
+                    size = filler.size_for(end);
+                    filler.grow(volume, size).await?;
+                }
+                // A connection knows only the size that the volume had when it was made.
+                let (export, data) = (open_export(uri, &self.host, None)?, take(&mut piece));
+                let written = tokio::task::spawn_blocking(move || write_data(&*export, at, data));
+                let written = async { Ok::<_, Error>(written.await.map_err(io::Error::other)??) };
+                ((), piece) = tokio::try_join!(written, pipe.next_piece())?;
+                at = end;
+                bar.set_position(at);
+            }
+            bar.finish();
+            if filler.size_for(at) < size { Err(misfit("less")) } else { Ok(()) }
+        };
+        let copy =
+            async |volume: &Volume, uri: &str| interruptions.cut_short({ copy }(volume, uri)).await;
+        self.fill(api, &filler, first_size, &[], copy).await?;
+        out.one(api.volume(&self.name).await?)
+    }
+
+    fn exists(&self) -> Error {
+        Error::Conflict(format!("{} exists; import to a new name", self.name))
+    }
+
+    /// So that no volume which was there before is taken for a leftover.
+    async fn check_unused(&self, api: &Client) -> Result<(), Error> {
+        if_found(api.volume(&self.name).await)?.map_or(Ok(()), |_| Err(self.exists()))
+    }
+
+    /// Only a new volume is known to be all zeros, and is ours to delete if the copy fails.
+    async fn fill(
+        &self,
+        api: &Client,
+        filler: &Filler<'_>,
+        size: u64,
+        links: &[(String, Link)],
+        copy: impl AsyncFnOnce(&Volume, &str) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let maybe_left =
+            |cause| Error::MaybeLeft { name: self.name.clone(), cause: Box::new(cause) };
+        let volume = match filler.create(&self.name, size, None).await {
+            Err(error) if error.code().map(Code::status) == Some(409) => return Err(self.exists()),
+            Err(error) => {
+                let error = Error::from(error);
+                return Err(if error.is_unanswered() { maybe_left(error) } else { error });
+            }
+            Ok(volume) => volume,
+        };
+        let copy = async |uri: &str| {
+            copy(&volume, uri).await?;
             Ok(filler.finish(&volume, Default::default()).await?)
         };
         if let Err(error) = while_attached(api, filler.name(), &volume, &self.host, copy).await {
             let undo = async {
-                for (name, _) in &links {
+                for (name, _) in links {
                     let snapshot = if_found(api.snapshot(name).await)?;
                     if let Some(ours) = snapshot.filter(|it| it.volumes == [&*self.name]) {
                         api.meaning(ours.meant()).delete_snapshot(name).await?;
@@ -133,7 +220,7 @@ impl Import {
             }
             return Err(error);
         }
-        out.one(api.volume(&self.name).await?)
+        Ok(())
     }
 
     /// The chain's files from the oldest on, each with the name that its snapshot is to have.
@@ -163,6 +250,20 @@ impl Import {
         }
         Ok(links)
     }
+}
+
+/// Leaves out what is all zeros, and fills the last sector up.
+fn write_data(export: &dyn Sink, at: u64, mut data: Vec<u8>) -> Result<(), baton_backup::Error> {
+    data.resize(data.len().next_multiple_of(SECTOR_BYTES as usize), 0);
+    let mut parts = Vec::<(u64, Range<usize>)>::new();
+    for (start, block) in (0..).step_by(BLOCK_BYTES).zip(data.chunks(BLOCK_BYTES)) {
+        match parts.last_mut() {
+            _ if *block == [0; BLOCK_BYTES][..block.len()] => {}
+            Some((_, last)) if last.end == start => last.end += block.len(),
+            _ => parts.push((at + start as u64, start..start + block.len())),
+        }
+    }
+    export.write(&data, &parts)
 }
 
 /// Writes what one file adds to its chain. Whatever the link before it had beyond its end is gone.

@@ -30,6 +30,7 @@ mod node;
 mod output;
 mod ova;
 mod pasted;
+mod pipe;
 mod qcow2;
 mod qemu;
 mod remote;

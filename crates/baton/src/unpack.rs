@@ -16,6 +16,7 @@ use tokio::io::AsyncReadExt;
 use crate::chain::Format;
 use crate::error::Error;
 use crate::ova;
+use crate::pipe::Pipe;
 use crate::tool::{GZIP, Tool, XZ};
 
 const PIECE_BYTES: usize = 64 << 10;
@@ -68,6 +69,17 @@ pub async fn unpack(
     }
     bar.finish_and_clear();
     disk.map_or(Ok(image), |_| Err(Error::Usage("--disk is only for an .ova".into())))
+}
+
+pub async fn spool(name: &Path, pipe: &mut Pipe, bar: &ProgressBar) -> Result<Unpacked, Error> {
+    let mut left = io::Cursor::new(Vec::new());
+    let read = async |piece: &mut [u8]| {
+        if left.position() == left.get_ref().len() as u64 {
+            left = io::Cursor::new(pipe.next_piece().await.map_err(io::Error::other)?);
+        }
+        Read::read(&mut left, piece)
+    };
+    store(name, read, bar).await
 }
 
 async fn decompress(

@@ -34,7 +34,7 @@ enum Verb {
     /// Create a thin volume, with three replicas in three racks
     Create {
         name: String,
-        /// A multiple of 4K, such as 20G [default for a clone: its snapshot's]
+        /// A multiple of 512 bytes, such as 20G [default for a clone: its snapshot's]
         #[arg(long, value_parser = size::parse, required_unless_present = "from")]
         size: Option<u64>,
         /// Make it a clone, usable at once. Name the volume if the snapshot has several

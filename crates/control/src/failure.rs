@@ -21,7 +21,7 @@ pub enum Failure {
     #[error("{0:?} is not a name: use {NAME_RULE}")]
     BadName(String),
     #[error(
-        "{0} bytes is not a size: use a positive multiple of 4 KiB, up to {max} TiB",
+        "{0} bytes is not a size: use a positive multiple of 512 bytes, up to {max} TiB",
         max = (VOLUME_BLOCKS_MAX * BLOCK_BYTES as u64) >> 40
     )]
     BadSize(u64),

@@ -80,6 +80,7 @@ fn agent() -> Agent {
         id: VOLUME,
         name,
         size_blocks: SIZE_BLOCKS,
+        overhang: Default::default(),
         shards,
         limits,
         limits_version: 0,

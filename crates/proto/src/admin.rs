@@ -785,6 +785,14 @@ pub struct ExportedVolume {
     /// `None` if it is served over NBD alone.
     #[serde(default)]
     pub vhost_user: crate::Since<21, Option<crate::VhostUserDisk>>,
+    #[serde(default)]
+    pub overhang: crate::Overhang,
+}
+
+impl ExportedVolume {
+    pub fn size_bytes(&self) -> u64 {
+        crate::in_bytes(self.size_blocks, self.overhang)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -60,6 +60,8 @@ pub enum Record {
     /// Raises the volume's size.
     Grow {
         blocks: u64,
+        #[serde(default)]
+        overhang: crate::Overhang,
     },
     /// Says where the replicas should be. The target then moves the members there.
     Place(Placement),
@@ -192,6 +194,11 @@ pub enum Outcome {
 }
 
 impl Record {
+    pub fn grow_to(size_bytes: u64) -> Self {
+        let (blocks, overhang) = crate::in_blocks(size_bytes);
+        Self::Grow { blocks, overhang }
+    }
+
     /// The grant in whose name a host may send this record, if a host may send it at all.
     pub fn grant(&self) -> Option<Grant> {
         match self {
@@ -229,7 +236,9 @@ impl Record {
                     && payload.is_intact()
             }
             Self::Zero { blocks, .. } => (1..=RANGE_BLOCKS_MAX).contains(&blocks.count.into()),
-            Self::Grow { blocks } => *blocks <= VOLUME_BLOCKS_MAX,
+            Self::Grow { blocks, overhang } => {
+                *blocks <= VOLUME_BLOCKS_MAX && usize::from(overhang.0) < crate::limits::BLOCK_BYTES
+            }
             Self::Place(placement) | Self::Relocate(placement) => placement.is_well_formed(),
             Self::LabelledOffer(label) => label.is_well_formed(),
             Self::HeldOffer(offer) => offer.is_well_formed(),

@@ -40,6 +40,8 @@ pub struct Snapshot {
     pub index: Index,
     pub epoch: Epoch,
     pub size_blocks: u64,
+    #[serde(default)]
+    pub overhang: crate::Overhang,
     is_deleted: bool,
 }
 
@@ -205,7 +207,7 @@ impl Snapshots {
         &mut self,
         Take { id, cut }: Take,
         entry: Stamp,
-        size_blocks: u64,
+        (size_blocks, overhang): (u64, crate::Overhang),
     ) -> Outcome {
         let Stamp { epoch, index } = entry;
         if self.ended.contains(id.0) && self.get(id).is_none() {
@@ -215,7 +217,15 @@ impl Snapshots {
         } else if self.is_full() {
             Outcome::TooMany
         } else {
-            self.kept.push(Snapshot { id, cut, index, epoch, size_blocks, is_deleted: false });
+            self.kept.push(Snapshot {
+                id,
+                cut,
+                index,
+                epoch,
+                size_blocks,
+                overhang,
+                is_deleted: false,
+            });
             self.changed_at = index;
             Outcome::Applied
         }

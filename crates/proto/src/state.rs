@@ -21,6 +21,8 @@ pub struct State {
     /// The last entry applied.
     pub applied: Stamp,
     pub size_blocks: u64,
+    #[serde(default)]
+    pub overhang: crate::Overhang,
     pub ownership: Ownership,
     pub snapshots: Snapshots,
     pub labels: Labels,
@@ -69,6 +71,7 @@ impl State {
         Self {
             applied: Stamp::default(),
             size_blocks,
+            overhang: Since(0),
             ownership: Ownership::default(),
             snapshots: Snapshots::default(),
             labels: Labels::default(),
@@ -99,6 +102,10 @@ impl State {
     /// Makes a new clone share its snapshot's blocks. With no base, it takes a full copy.
     pub fn sharing(self, base: Option<Base>) -> Self {
         Self { base: Since(base.map(Box::new)), ..self }
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        crate::in_bytes(self.size_blocks, self.overhang)
     }
 
     pub fn base(&self) -> Option<Base> {
@@ -155,8 +162,10 @@ impl State {
             Record::LiftHold(grant) => self.ownership.lift_abandoned_hold(*grant),
             Record::Withdraw(generation) => self.ownership.withdraw(*generation),
             Record::Release(generation) => self.ownership.release(*generation),
-            Record::Grow { blocks } => {
-                self.size_blocks = self.size_blocks.max(*blocks);
+            &Record::Grow { blocks, overhang } => {
+                if crate::in_bytes(blocks, overhang) > self.size_bytes() {
+                    (self.size_blocks, self.overhang) = (blocks, overhang);
+                }
                 Outcome::Applied
             }
             Record::Place(placement) if placement.version > self.placement.version => {
@@ -169,11 +178,13 @@ impl State {
                 self.members.clone_from(members);
                 Outcome::Applied
             }
-            Record::Snapshot(take) => self.snapshots.take(*take, entry.stamp, self.size_blocks),
+            Record::Snapshot(take) => {
+                self.snapshots.take(*take, entry.stamp, (self.size_blocks, self.overhang))
+            }
             Record::Marker { writer, take } => {
                 let outcome = self.ownership.write(*writer);
                 if outcome == Outcome::Applied {
-                    self.snapshots.take(*take, entry.stamp, self.size_blocks);
+                    self.snapshots.take(*take, entry.stamp, (self.size_blocks, self.overhang));
                 }
                 outcome
             }

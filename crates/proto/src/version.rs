@@ -56,6 +56,8 @@ impl Version {
     pub const PAUSED_GUESTS: Self = Self(21);
     /// Two nodes flush the catalog's mark before a call is answered.
     pub const FLUSHED_MARKS: Self = Self(21);
+    /// A volume can end within a block, at any sector.
+    pub const SECTOR_SIZES: Self = Self(21);
     /// A node can name a zone, and a placement keeps its members' zones apart.
     pub const ZONES: Self = Self(21);
     /// A shard can be asked to read its copy through.

@@ -47,7 +47,7 @@ fn a_malformed_request_gets_400() {
     for name in ["", "-a", ".a", "a/b", "a b", "é", &"a".repeat(129)] {
         api.post("volumes", json!({ "name": name, "size_bytes": GIB })).refused(400, "128");
     }
-    for size in [0, 512, GIB + 1, u64::MAX - 4095] {
+    for size in [0, 511, GIB + 256, GIB + 1, u64::MAX - 4095] {
         api.post("volumes", json!({ "name": "a", "size_bytes": size })).refused(400, "");
     }
     for volumes in [json!([]), json!(["disk", "disk"]), json!("disk")] {

@@ -2,6 +2,7 @@
 
 mod faults;
 mod rot;
+mod sector_sizes;
 mod times;
 mod unfinished;
 mod workers;

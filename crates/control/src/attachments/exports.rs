@@ -59,6 +59,7 @@ impl Exports {
             id: volume.id,
             name: volume.name.clone(),
             size_blocks: volume.size_blocks,
+            overhang: volume.overhang,
             shards: self.targets.shards(volume),
             limits: volume.limits,
             limits_version: volume.limits_version,

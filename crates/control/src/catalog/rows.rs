@@ -13,6 +13,7 @@ use baton_proto::{
     BootId, DiskId, Generation, Grant, HostId, Identity, Mark, NodeId, Placement, RackId, ReplicaId,
 };
 use baton_proto::{CopyId, Lineage, Pin, Reader, SnapshotLabel, Stamp, VolumeLabel};
+use baton_proto::{Overhang, in_blocks, in_bytes};
 use baton_proto::{Position, Record, Role, Salvaged, ShardId, SnapshotId, Version, VolumeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -109,6 +110,11 @@ pub struct Volume {
     pub size_blocks: u64,
     /// A larger size, which the log may or may not have yet.
     pub growing_to: Option<u64>,
+    /// Of `size_blocks`, and of `growing_to`.
+    #[serde(default)]
+    pub overhang: Overhang,
+    #[serde(default)]
+    pub growing_overhang: Overhang,
     pub placement: Placement,
     /// Other shards that its target may be on, until a move ends: those of earlier placements.
     #[serde(default)]
@@ -253,6 +259,24 @@ pub struct Placed {
 }
 
 impl Volume {
+    pub fn size_bytes(&self) -> u64 {
+        in_bytes(self.size_blocks, self.overhang)
+    }
+
+    pub fn set_size(&mut self, bytes: u64) {
+        (self.size_blocks, self.overhang) = in_blocks(bytes);
+    }
+
+    pub fn growing_to_bytes(&self) -> Option<u64> {
+        self.growing_to.map(|blocks| in_bytes(blocks, self.growing_overhang))
+    }
+
+    pub fn set_growing_to(&mut self, bytes: Option<u64>) {
+        let size = bytes.map(in_blocks);
+        (self.growing_to, self.growing_overhang) =
+            (size.map(|it| it.0), size.unwrap_or_default().1);
+    }
+
     /// Shuts out the calls that were asked for before now, and would undo what comes next.
     pub fn revise(&mut self, deed: Option<Deed>) {
         (self.revision, self.last_deed) = (unique_number(), deed);
@@ -297,6 +321,7 @@ impl Volume {
         original.mark_unfinished();
         Self {
             growing_to: None,
+            growing_overhang: Overhang::default(),
             founders: Some(placement.shards.map(|shard| (shard, RackId(0), DiskId(0)))),
             placement,
             leaving: BTreeSet::new(),
@@ -564,8 +589,16 @@ pub struct SnapshotDisk {
     pub id: VolumeId,
     /// 0 while the snapshot is pending.
     pub size_blocks: u64,
+    #[serde(default)]
+    pub overhang: Overhang,
     /// The entry that took it, from then on.
     pub entry: Option<baton_proto::Stamp>,
+}
+
+impl SnapshotDisk {
+    pub fn size_bytes(&self) -> u64 {
+        in_bytes(self.size_blocks, self.overhang)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

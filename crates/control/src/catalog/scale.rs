@@ -34,6 +34,8 @@ async fn add_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
         let id = VolumeId(number + 1);
         let volume = Volume {
             growing_to: None,
+            overhang: Default::default(),
+            growing_overhang: Default::default(),
             revision: 1,
             last_deed: None,
             salvaging: None,

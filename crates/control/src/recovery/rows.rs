@@ -101,8 +101,8 @@ impl Tables {
             if found.state.labels.is_deleted {
                 volume.name = nameless(&volume);
                 self.unfinished.push(Work::Erasure.on(&volume.name));
-            } else if let Some(&blocks) = growing.get(&id).filter(|it| **it > volume.size_blocks) {
-                volume.growing_to = Some(blocks);
+            } else if let Some(&bytes) = growing.get(&id).filter(|it| **it > volume.size_bytes()) {
+                volume.set_growing_to(Some(bytes));
                 self.unfinished.push(Work::Growth.on(&volume.name));
             }
             self.unconfirmed.extend(match found.standing {
@@ -254,6 +254,7 @@ impl Tables {
                     volume: former.unwrap_or(&label.name).clone(),
                     id: volume,
                     size_blocks,
+                    overhang: state.snapshots.get(*id).map(|it| it.overhang).unwrap_or_default(),
                     entry,
                 }
             };
@@ -328,6 +329,8 @@ fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {
         last_deed: None,
         size_blocks: state.size_blocks,
         growing_to: None,
+        overhang: state.overhang,
+        growing_overhang: Default::default(),
         placement: state.placement.clone(),
         leaving: found.leaving.clone(),
         founders,

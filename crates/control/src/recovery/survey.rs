@@ -31,7 +31,7 @@ pub struct Surveyed {
     pub contents: Contents,
     /// The nodes that have not said what they hold. Without an obstacle, they wait for write-offs.
     pub silent: BTreeSet<NodeId>,
-    /// The sizes that the old catalog's volumes were growing to.
+    /// The sizes that the old catalog's volumes were growing to, in bytes.
     pub growing: BTreeMap<VolumeId, u64>,
     obstacle: Option<Obstacle>,
     silent_hosts: BTreeSet<String>,
@@ -84,7 +84,8 @@ impl Surveyed {
             }
         }
         let volumes = catalog.all::<Volume>("").await?.into_iter();
-        let growing = volumes.filter_map(|volume| Some((volume.id, volume.growing_to?))).collect();
+        let growing =
+            volumes.filter_map(|volume| Some((volume.id, volume.growing_to_bytes()?))).collect();
 
         let volumes = survey.lock().to_describe().into_iter();
         in_turn(volumes.map(|(id, at)| ask_target(targets, id, at, &survey)).collect()).await;

@@ -9,7 +9,6 @@ use baton_api::{Capacity, NodeCapacity, NodeMode, Outlook, RackCapacity, Repaira
 use baton_plan::domains::Domains;
 use baton_plan::room::loss::{self, Holdings, Loss};
 use baton_proto::admin::Zone;
-use baton_proto::limits::BLOCK_BYTES;
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
@@ -52,12 +51,13 @@ impl Room {
         let (sizes, mut images, mut unmeasured_volumes) =
             (self.reported_sizes(), HashMap::new(), 0);
         let measure = |row: Volume| {
+            let size_bytes = row.size_bytes();
             let (image, next) = (row.from_id.zip(row.from.map(|it| it.volume)), images.len());
             unmeasured_volumes += u64::from(!sizes.contains_key(&row.id));
             let size = sizes.get(&row.id).copied().unwrap_or_default();
             loss::Volume {
                 shards: row.placement.shards,
-                size_bytes: row.size_blocks * BLOCK_BYTES as u64,
+                size_bytes,
                 footprint_bytes: size.bytes,
                 base: size.base,
                 image: image.map(|it| *images.entry(it).or_insert(next)),

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use baton_api as api;
 use baton_plan::salvage::{Filter, rank};
 use baton_proto::admin::{Command, ExportedVolume, Limits};
-use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Grant, HostId, Party, Pin, Reader, Record, SnapshotId, VolumeId};
 
 use crate::catalog::Catalog;
@@ -71,11 +70,11 @@ impl RemnantExports {
         let (snapshot, reader) = (SnapshotId::head_of(remnant.copy.id), Reader::Host(host));
         let pin = Pin { generation, snapshot, since: None, reader };
         remnants.amend(remnant.id(), Record::Pin(pin)).await?;
-        let size_blocks = remnant.state.size_blocks;
         let exported = ExportedVolume {
             id: remnant.slot,
             name: name.to_owned(),
-            size_blocks,
+            size_blocks: remnant.state.size_blocks,
+            overhang: remnant.state.overhang,
             shards: vec![remnant.shard],
             limits: Limits::default(),
             limits_version: 0,
@@ -85,7 +84,7 @@ impl RemnantExports {
         let socket = self.snapshot_exports.tell(name, grant, vec![exported], None).await?;
         Ok(api::RemnantExport {
             export: api::uri(name, &socket),
-            size_bytes: size_blocks * BLOCK_BYTES as u64,
+            size_bytes: remnant.state.size_bytes(),
             from: self.copies.show_copy(of, &(remnant.shard, remnant.copy)),
         })
     }

@@ -97,7 +97,9 @@ impl Successions {
         }
         let replaces = self.copies.lineage(old).await?.iter().map(|it| it.id).collect();
         new.lineage = Since(Lineage { former_name: None, replaces, source: Some(copy) });
-        new.size_blocks = old.growing_to.unwrap_or(old.size_blocks).max(remnant.state.size_blocks);
+        new.set_size(
+            old.growing_to_bytes().unwrap_or(old.size_bytes()).max(remnant.state.size_bytes()),
+        );
         new.revise(Some(Deed::Salvage(copy.shard, copy.copy)));
         let node = self.fleet.roster().node_name(copy.shard);
         let reason = format!("salvaged by an operator, from a copy of {}", copy.volume);

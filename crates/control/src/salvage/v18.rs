@@ -30,7 +30,7 @@ impl OldSalvages {
             let copies = self.links.copies_on(order.shard, volume.id).await;
             let copies = copies.ok_or_else(|| Failure::NoTarget(volume.name.clone()))?;
             if let Some(count @ 1..) = copies.iter().map(|copy| copy.id.salvages()).max() {
-                self.targets.commit(&volume, Record::Grow { blocks: volume.size_blocks }).await?;
+                self.targets.commit(&volume, Record::grow_to(volume.size_bytes())).await?;
                 let known = transaction.get::<Salvaged>(&volume.id.to_string()).await?;
                 let count = known.map_or(count, |it| it.count.max(count));
                 transaction.put(&Salvaged { volume: volume.id, count });

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use baton_api as api;
 use baton_proto::admin::Done;
-use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::planted::Bug;
 use baton_proto::{
     Extents, Generation, Outcome, Placement, Record, Remnant, ShardId, Since, SnapshotId, State,
@@ -54,15 +53,15 @@ impl Clones {
         &self,
         transaction: &mut Transaction,
         from: &api::Origin,
-        size_blocks: Option<u64>,
+        size_bytes: Option<u64>,
     ) -> Result<(Source, u64, u64)> {
         [&from.snapshot, &from.volume].into_iter().try_for_each(|name| check_name(name))?;
         let snapshot = taken(transaction, &from.snapshot).await?;
         let disk = snapshot.disks.iter().find(|disk| disk.volume == from.volume);
         let disk =
             disk.ok_or_else(|| Failure::NotIn(from.volume.clone(), from.snapshot.clone()))?;
-        if size_blocks.is_some_and(|blocks| blocks < disk.size_blocks) {
-            return Err(Failure::SmallClone(disk.size_blocks * BLOCK_BYTES as u64));
+        if size_bytes.is_some_and(|bytes| bytes < disk.size_bytes()) {
+            return Err(Failure::SmallClone(disk.size_bytes()));
         }
         let source = self.catalog.volume(disk.id).await?.ok_or(CONTENDED)?;
         let keeper = self.keepers.keeper(&source, &snapshot).await;
@@ -91,7 +90,7 @@ impl Clones {
             base: Since(base),
         };
         let bytes = self.size(&source).await?;
-        Ok((source, size_blocks.unwrap_or(disk.size_blocks), bytes))
+        Ok((source, size_bytes.unwrap_or(disk.size_bytes()), bytes))
     }
 
     /// For the transaction that made the plan, and that records the clone.

@@ -258,6 +258,7 @@ impl SnapshotExports {
                 id,
                 name: disk.volume.clone(),
                 size_blocks: disk.size_blocks,
+                overhang: disk.overhang,
                 shards,
                 limits: Limits::default(),
                 limits_version: 0,

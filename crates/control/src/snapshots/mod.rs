@@ -23,7 +23,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use baton_api::{self as api, Meant, Page};
 use baton_proto::admin::{Command, Deletion};
-use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::planted::Bug;
 use baton_proto::{Generation, HostId, Label, Record, SnapshotId, State, Take, VolumeId};
 use futures_util::future::{join_all, try_join_all};
@@ -239,6 +238,7 @@ impl Snapshots {
             volume: it.name.clone(),
             id: it.id,
             size_blocks: 0,
+            overhang: Default::default(),
             entry: None,
         };
         let snapshot = Snapshot {
@@ -291,7 +291,8 @@ impl Snapshots {
         try_join_all((0..).zip(volumes).map(label).collect::<Vec<_>>()).await?;
         snapshot.is_taken = true;
         for (disk, part) in snapshot.disks.iter_mut().zip(parts) {
-            (disk.size_blocks, disk.entry) = (part.size_blocks, Some(part.entry()));
+            (disk.size_blocks, disk.overhang) = (part.size_blocks, part.overhang);
+            disk.entry = Some(part.entry());
         }
         transaction.put(&snapshot);
         transaction.delete(&Work::Snapshot.on(&snapshot.name));
@@ -371,7 +372,7 @@ fn shown(snapshot: Snapshot, details: &Details) -> api::Snapshot {
     let disk = |disk: &SnapshotDisk| api::SnapshotDisk {
         volume: disk.volume.clone(),
         volume_id: Some(disk.id.0),
-        size_bytes: disk.size_blocks * BLOCK_BYTES as u64,
+        size_bytes: disk.size_bytes(),
         held_bytes: details.held_alone.get(&(disk.id, snapshot.id)).copied(),
         limits: details.volumes.get(&disk.id).map(Volume::shown_limits),
         follows: details.volumes.get(&disk.id).and_then(Volume::shown_follows),

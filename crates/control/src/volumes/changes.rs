@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use baton_api as api;
-use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Label, Record, Version};
 
 use crate::attachments::exports::Exports;
@@ -16,7 +15,7 @@ use crate::members::{Targets, Versions};
 use crate::numbers::Numbers;
 use crate::part::part;
 use crate::snapshots::clones::Clones;
-use crate::volumes::creation::blocks;
+use crate::volumes::creation::check_size;
 use crate::volumes::views::VolumeViews;
 
 part! {
@@ -57,7 +56,7 @@ impl VolumeChanges {
         change: &api::VolumeChange,
         intent: &Intent,
     ) -> Result<api::Volume> {
-        let size_blocks = change.size_bytes.map(blocks).transpose()?;
+        change.size_bytes.map(|it| check_size(it, self.versions.in_force())).transpose()?;
         if change.limits.is_some_and(|limits| [limits.iops, limits.bytes_per_s].contains(&Some(0)))
         {
             return Err(Failure::BadLimit);
@@ -82,17 +81,18 @@ impl VolumeChanges {
             // Its host could not be told.
             self.catalog.get(attachment).await?.as_ref().map_or(Ok(()), Attachment::check_whole)?;
         }
-        if let Some(blocks) = size_blocks {
-            if volume.growing_to.is_some_and(|earlier| earlier > blocks) {
+        if let Some(bytes) = change.size_bytes {
+            if volume.growing_to_bytes().is_some_and(|earlier| earlier > bytes) {
                 self.grow(&mut transaction, &mut volume).await?;
             }
-            if blocks < volume.size_blocks && !intent.has_acted() {
-                return Err(Failure::Shrinks(volume.size_blocks * BLOCK_BYTES as u64));
+            if bytes < volume.size_bytes() && !intent.has_acted() {
+                return Err(Failure::Shrinks(volume.size_bytes()));
             }
             // Another call may have grown it further since this one did.
-            let blocks = blocks.max(volume.size_blocks);
+            let bytes = Some(bytes.max(volume.size_bytes()));
             // The record may be committed with no answer, and then someone must go on.
-            if volume.growing_to.replace(blocks) != Some(blocks) {
+            if volume.growing_to_bytes() != bytes {
+                volume.set_growing_to(bytes);
                 transaction.put(&volume);
                 transaction.put(&Work::Growth.on(name));
                 transaction.commit().await?;
@@ -122,7 +122,7 @@ impl VolumeChanges {
             // The reconciler tells a silent host when it is back. Until then it serves the old size.
             let tell = async {
                 self.exports.update(attachment).await?;
-                match size_blocks {
+                match change.size_bytes {
                     // KubeVirt looks at a device's size just once, when it hears of the growth.
                     Some(_) => self.exports.await_devices(attachment, &volume).await,
                     None => Ok(()),
@@ -158,9 +158,10 @@ impl VolumeChanges {
 
     /// The replicas first, so that no host is ever told of space that they would refuse.
     async fn grow(&self, transaction: &mut Transaction, volume: &mut Volume) -> Result<()> {
-        if let Some(blocks) = volume.growing_to.take() {
-            self.targets.commit(volume, Record::Grow { blocks }).await?;
-            volume.size_blocks = blocks;
+        if let Some(bytes) = volume.growing_to_bytes() {
+            self.targets.commit(volume, Record::grow_to(bytes)).await?;
+            volume.set_growing_to(None);
+            volume.set_size(bytes);
             transaction.put(volume);
             volume.attachment.iter().for_each(|name| transaction.put(&Work::Update.on(name)));
         }

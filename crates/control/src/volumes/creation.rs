@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_api::{self as api, Change};
 use baton_plan::salvage;
 use baton_proto::admin::{Command, CommandError, Limits};
-use baton_proto::limits::{BLOCK_BYTES, REPLICAS, VOLUME_BLOCKS_MAX};
+use baton_proto::limits::{BLOCK_BYTES, REPLICAS, SECTOR_BYTES, VOLUME_BLOCKS_MAX};
 use baton_proto::{DiskId, Epoch, Extents, Generation, NodeId, Party, RackId, ShardId, State};
 use baton_proto::{Since, Version};
 use futures_util::future::join_all;
@@ -56,8 +56,8 @@ impl Creations {
             .chain(&new.beside)
             .chain([&new.name])
             .try_for_each(|name| check_name(name))?;
-        let size_blocks = new.size_bytes.map(blocks).transpose()?;
-        if size_blocks.is_none() && new.from.is_none() {
+        new.size_bytes.map(|it| check_size(it, self.versions.in_force())).transpose()?;
+        if new.size_bytes.is_none() && new.from.is_none() {
             return Err(Failure::Malformed("give `size_bytes`, or `from` for a clone".into()));
         }
         if new.unfinished && new.creator.is_none() {
@@ -80,12 +80,12 @@ impl Creations {
             let creator = old.marked_filler().or(old.creator.as_deref());
             (new.creator.is_none() || creator == new.creator.as_deref())
                 && old.from == new.from
-                && size_blocks.is_none_or(|blocks| blocks == old.size_blocks)
+                && new.size_bytes.is_none_or(|bytes| bytes == old.size_bytes())
         };
         let volume = match transaction.get::<Volume>(&new.name).await? {
             Some(volume) if is_same(&volume) && self.has_same_origin(&volume).await? => volume,
             Some(_) => return Err(Failure::Exists("volume", new.name.clone())),
-            None => self.record_volume(&mut transaction, new, size_blocks).await?,
+            None => self.record_volume(&mut transaction, new).await?,
         };
         self.found(transaction, volume).await
     }
@@ -108,15 +108,14 @@ impl Creations {
     async fn record_volume(
         &self,
         transaction: &mut Transaction,
-        api::NewVolume { name, from, creator, beside, unfinished, .. }: &api::NewVolume,
-        size_blocks: Option<u64>,
+        api::NewVolume { name, from, creator, beside, unfinished, size_bytes }: &api::NewVolume,
     ) -> Result<Volume> {
-        let (source, size_blocks, bytes) = match from {
+        let (source, size_bytes, bytes) = match from {
             Some(from) => {
-                let plan = self.clones.plan(transaction, from, size_blocks).await?;
+                let plan = self.clones.plan(transaction, from, *size_bytes).await?;
                 (Some(plan.0), plan.1, plan.2)
             }
-            None => (None, size_blocks.expect("only a clone may have no size"), 0),
+            None => (None, size_bytes.expect("only a clone may have no size"), 0),
         };
         let beside = match beside {
             Some(other) => {
@@ -133,13 +132,16 @@ impl Creations {
         let founders = shards.map(|shard| {
             (shard, roster.rack(shard), roster.shard(shard).expect("it has joined").disk)
         });
+        let (size_blocks, overhang) = baton_proto::in_blocks(size_bytes);
         let mut volume = Volume {
             name: name.to_owned(),
             id,
             revision: unique_number(),
             last_deed: None,
             size_blocks,
+            overhang,
             growing_to: None,
+            growing_overhang: Default::default(),
             placement: State::new(size_blocks, founders).placement,
             founders: Some(founders),
             limits: Limits::default(),
@@ -246,6 +248,7 @@ impl Creations {
         bytes: Option<u64>,
     ) -> Vec<Option<Result<(), CommandError>>> {
         let mut state = State::new(volume.size_blocks, founders);
+        state.overhang = volume.overhang;
         state.labels.volume = volume.label(0);
         for (run, (shard, _, disk)) in state.founded_in.iter_mut().zip(founders) {
             *run = match self.fleet.sighting(shard) {
@@ -314,9 +317,15 @@ impl Creations {
     }
 }
 
-pub fn blocks(size_bytes: u64) -> Result<u64> {
-    let blocks = size_bytes / BLOCK_BYTES as u64;
-    let is_valid =
-        size_bytes.is_multiple_of(BLOCK_BYTES as u64) && (1..=VOLUME_BLOCKS_MAX).contains(&blocks);
-    if is_valid { Ok(blocks) } else { Err(Failure::BadSize(size_bytes)) }
+pub fn check_size(size_bytes: u64, version: Version) -> Result<()> {
+    let (block, is_sectors) = (BLOCK_BYTES as u64, size_bytes.is_multiple_of(SECTOR_BYTES));
+    if !is_sectors || !(1..=VOLUME_BLOCKS_MAX * block).contains(&size_bytes) {
+        return Err(Failure::BadSize(size_bytes));
+    }
+    match size_bytes.is_multiple_of(block) || version >= Version::SECTOR_SIZES {
+        true => Ok(()),
+        false => Err(Failure::Malformed(format!(
+            "{size_bytes} bytes is not a multiple of 4 KiB, which it must be until `baton upgrade finalise`"
+        ))),
+    }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use baton_api::{self as api, Page, ReplicaState, Search, VolumeHealth};
 use baton_plan::cluster::Stranded;
 use baton_plan::room::footprint_bytes;
-use baton_proto::limits::{BLOCK_BYTES, REPLICAS};
+use baton_proto::limits::REPLICAS;
 use baton_proto::{Condition, Description, Epoch, HostId, Party};
 use futures_util::future::join_all;
 
@@ -103,7 +103,7 @@ impl VolumeViews {
         };
         let shared_bytes = description.state.base().map_or(0, |base| base.bytes);
         api::Volume {
-            size_bytes: description.state.size_blocks.min(volume.size_blocks) * BLOCK_BYTES as u64,
+            size_bytes: description.state.size_bytes().min(volume.size_bytes()),
             used_bytes: description.used_bytes,
             occupied_bytes: footprint_bytes(description).saturating_sub(shared_bytes),
             unreadable_bytes,
@@ -210,8 +210,8 @@ fn as_catalogued(volume: Volume) -> api::Volume {
         name: volume.name,
         id: volume.id.0,
         revision: volume.revision,
-        size_bytes: volume.size_blocks * BLOCK_BYTES as u64,
-        growing_to_bytes: volume.growing_to.map(|blocks| blocks * BLOCK_BYTES as u64),
+        size_bytes: volume.size_bytes(),
+        growing_to_bytes: volume.growing_to_bytes(),
         used_bytes: 0,
         occupied_bytes: 0,
         unreadable_bytes: 0,

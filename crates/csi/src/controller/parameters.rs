@@ -38,7 +38,8 @@ impl Sizes {
         let (least, most, block) = (*self.0.start(), *self.0.end(), BLOCK_BYTES as u64);
         let size = match content {
             None if least == 0 => DEFAULT_SIZE.min(most / block * block).max(block),
-            _ => least.max(content.unwrap_or(0)).next_multiple_of(block),
+            Some(content) if content >= least => content,
+            _ => least.next_multiple_of(block),
         };
         if size > most.min(SIZE_MAX) {
             return Err(Status::out_of_range(format!(

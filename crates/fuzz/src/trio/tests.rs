@@ -79,7 +79,11 @@ fn a_shard_takes_only_a_turns_worth_of_long_trims_or_questions_at_once() {
     let trim = |sequence| Op::Commit(Record::Zero { writer: writer(sequence), blocks });
     for op in [&trim as &dyn Fn(u64) -> Op, &|_| Op::Allocation { grant: GRANT, blocks }] {
         let mut trio = Trio::new();
-        trio.ask(CONTROL, VOLUME, Op::Commit(Record::Grow { blocks: RANGE_BLOCKS_MAX }));
+        trio.ask(
+            CONTROL,
+            VOLUME,
+            Op::Commit(Record::Grow { blocks: RANGE_BLOCKS_MAX, overhang: Default::default() }),
+        );
         trio.run_ms(10);
         let mut tag = 0;
         while trio.shards[0].accepts_host_input() {

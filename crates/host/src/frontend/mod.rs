@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use baton_core::agent::{Agent, Completion, DiskKey, Io, IoError};
 use baton_proto::admin::{Export, Latencies};
-use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Generation, ShardId, Time, VolumeId};
 use bytes::Bytes;
 use mio::net::UnixListener;
@@ -180,7 +179,7 @@ impl Frontend {
             description: export.attachment.clone(),
             name: volume.name.clone(),
             volume: volume.id,
-            size_bytes: volume.size_blocks * BLOCK_BYTES as u64,
+            size_bytes: volume.size_bytes(),
             snapshot: export.snapshot.clone(),
         });
         let disks: Vec<_> = disks.collect();

@@ -34,6 +34,7 @@ impl Host {
             id: VolumeId(1),
             name: "disk".into(),
             size_blocks: 256,
+            overhang: Default::default(),
             shards: vec![ShardId { node: NodeId(1), index: 0 }],
             limits: Limits::default(),
             limits_version: 0,

@@ -26,7 +26,6 @@ use std::rc::Rc;
 
 use baton_core::agent::{Agent, Completion, DiskKey, Io};
 use baton_proto::admin::Export;
-use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Generation, Time};
 use mio::net::UnixListener;
 use mio::{Interest, Registry, Token};
@@ -136,7 +135,7 @@ impl Backend {
         for volume in &export.volumes {
             let Some(disk) = &volume.vhost_user.0 else { continue };
             let key = DiskKey { volume: volume.id, generation };
-            let size_bytes = volume.size_blocks * BLOCK_BYTES as u64;
+            let size_bytes = volume.size_bytes();
             let description = Description { size_bytes, serial: disk.serial.clone() };
             let door = Door { slot: disk.slot, description, listener: None };
             self.doors.entry(key).or_insert(door).description.size_bytes = size_bytes;

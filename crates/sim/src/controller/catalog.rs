@@ -111,6 +111,7 @@ impl Catalog {
             id: *id,
             name: id.to_string(),
             size_blocks: self.volumes[id].size_blocks,
+            overhang: Default::default(),
             shards: self.volumes[id].placement.shards.to_vec(),
             limits: self.volumes[id].limits,
             limits_version: 0,

@@ -212,7 +212,7 @@ impl Script {
         let Some((size_blocks, blocks)) = sizes else { return Ok(()) };
         let vm = self.catalog().vm_of(id);
         if size_blocks < blocks {
-            self.commit(&[id], Record::Grow { blocks }).await;
+            self.commit(&[id], Record::Grow { blocks, overhang: Default::default() }).await;
             let grow = |volume: &mut Volume| volume.size_blocks = volume.size_blocks.max(blocks);
             self.catalog().volumes.entry(id).and_modify(grow);
         }

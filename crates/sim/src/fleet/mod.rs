@@ -246,6 +246,7 @@ impl Fleet {
             id: volume,
             name,
             size_blocks: VOLUME_BLOCKS,
+            overhang: Default::default(),
             shards,
             limits,
             limits_version: 0,

@@ -541,7 +541,7 @@ fn a_replica_that_missed_a_reverts_reservation_goes_by_the_size_in_its_entry() {
 fn a_large_snapshots_space_is_counted_in_several_steps() {
     const EXTENTS: u32 = 2500;
     let mut volume = Volume::new(Rig::tiny());
-    volume.commit(Record::Grow { blocks: 256 * u64::from(EXTENTS) });
+    volume.commit(Record::Grow { blocks: 256 * u64::from(EXTENTS), overhang: Default::default() });
     (0..EXTENTS).for_each(|extent| volume.write(Blocks { first: 256 * extent, count: 1 }));
     volume.take();
     volume.trim(Blocks { first: 0, count: 256 * EXTENTS });

@@ -49,8 +49,7 @@ fn an_image_of_any_format_and_size_is_imported_exactly_or_refused_wherever_it_is
     let (uploads, mut dice) = (Uploads::new(), Pcg64Mcg::seed_from_u64(SEED));
     for (file, format) in QCOW2_KINDS.into_iter().chain(KINDS) {
         let length = 512 * dice.random_range(200..8000);
-        let mut disk = uploads.random_disk(&mut dice, length);
-        disk.resize(length.next_multiple_of(4096), 0);
+        let disk = uploads.random_disk(&mut dice, length);
         let exactly = if format == "vpc" { "-o force_size=on" } else { "" };
         uploads.shell(&format!("qemu-img convert -f raw -O {format} {exactly} d.raw {file}"));
         uploads.import(file).ok();

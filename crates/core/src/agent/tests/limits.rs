@@ -19,7 +19,7 @@ fn a_volume_that_has_grown_takes_writes_past_its_old_end() {
     story.export_again();
     let write = story.write(1, SIZE_BLOCKS * 4 * KIB, 4 * KIB, 1);
     story.serve();
-    story.commit(1, &Record::Grow { blocks: SIZE_BLOCKS + 1 });
+    story.commit(1, &Record::Grow { blocks: SIZE_BLOCKS + 1, overhang: Default::default() });
     story.serve_all();
     assert!(story.is_acknowledged(write));
 }

@@ -79,6 +79,7 @@ impl Story {
             id: VolumeId(id),
             name: format!("disk-{id}"),
             size_blocks: SIZE_BLOCKS,
+            overhang: Default::default(),
             shards: shards(),
             limits: Limits::default(),
             limits_version: 0,
