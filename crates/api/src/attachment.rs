@@ -230,3 +230,9 @@ pub fn last_writer(history: &[crate::Event]) -> Option<(u64, bool)> {
     let known = owners.map(|it| it.number).filter(|&it| it < written + baton_proto::ERA_BUMP);
     Some((known.max()?, is_vm))
 }
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WrittenDisks {
+    /// Those that were written while the call watched them. One that can't be asked is left out.
+    pub volumes: Vec<String>,
+}

@@ -284,6 +284,11 @@ impl Client {
         self.delete(&path!("attachments/{}", name)).await
     }
 
+    /// It takes a second.
+    pub async fn written_disks(&self, attachment: &str) -> Result<crate::WrittenDisks, Error> {
+        self.call(Method::GET, &path!("attachments/{}/written", attachment)).await
+    }
+
     pub async fn add_disk(&self, attachment: &str, volume: &str) -> Result<Attachment, Error> {
         self.call(Method::PUT, &path!("attachments/{}/volumes/{}", attachment, volume)).await
     }
@@ -409,6 +414,25 @@ impl Client {
     /// It spares a record that is stored later.
     pub async fn delete_standby(&self, vm: &str) -> Result<(), Error> {
         self.delete_as_found(&path!("standbys/{}", vm), Standby::meant).await
+    }
+
+    pub async fn change_host(
+        &self,
+        name: &str,
+        change: crate::HostChange,
+    ) -> Result<crate::Host, Error> {
+        self.answer(Method::PATCH, &path!("hosts/{}", name), &|it| it.json(&change)).await
+    }
+
+    pub async fn upkeep(&self) -> Result<crate::UpkeepSettings, Error> {
+        self.call(Method::GET, "upkeep").await
+    }
+
+    pub async fn change_upkeep(
+        &self,
+        change: crate::UpkeepSettings,
+    ) -> Result<crate::UpkeepSettings, Error> {
+        self.answer(Method::PATCH, "upkeep", &|it| it.json(&change)).await
     }
 
     pub async fn node(&self, name: &str) -> Result<Node, Error> {

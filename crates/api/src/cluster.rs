@@ -222,6 +222,9 @@ pub struct Host {
     pub name: String,
     /// Its agent is connected to a controller, and has not been silent for 10 s.
     pub up: bool,
+    /// It is given no more VMs, and its absence is no problem.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub maintenance: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -292,6 +295,8 @@ pub struct Status {
     /// Those that have not been revoked.
     pub hosts: u64,
     pub hosts_up: u64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hosts_under_maintenance: Vec<String>,
     /// Volumes whose target is in touch with a majority.
     pub volumes: u64,
     /// The snapshots that they have. One of a whole VM counts once for each disk.

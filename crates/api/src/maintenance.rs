@@ -1,4 +1,4 @@
-//! Stopping several nodes at once.
+//! Maintenance: stopping several nodes at once, marking a host, and the pace of repair.
 
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -56,4 +56,24 @@ pub struct CanStop {
     pub can_stop: bool,
     /// Why not.
     pub reason: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HostChange {
+    pub maintenance: bool,
+}
+
+/// An answer has them all, and a change only those that are to change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UpkeepSettings {
+    /// How long a node may be away before its replicas are rebuilt elsewhere.
+    pub grace_s: Option<u64>,
+    /// How long after a fault, or a controller's start, nothing is balanced.
+    pub hold_down_s: Option<u64>,
+    /// The most replicas that are copied to one shard at a time.
+    pub rebuilds_per_shard: Option<usize>,
+    /// How long a migration's calls can be repeated once it is over.
+    pub migration_memory_s: Option<u64>,
 }

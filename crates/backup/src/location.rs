@@ -160,6 +160,8 @@ fn s3(variable: impl Fn(&str) -> Option<String>, patience: Duration) -> Result<A
     let mut s3 = AmazonS3Builder::new()
         .with_access_key_id(id)
         .with_secret_access_key(secret)
+        // A bucket with Object Lock refuses a PUT that has none.
+        .with_checksum_algorithm(object_store::aws::Checksum::SHA256)
         .with_retry(RetryConfig { backoff, max_retries: 10_000, retry_timeout: patience });
     if let Some(token) = variable(&["AWS_SESSION_TOKEN"])? {
         s3 = s3.with_token(token);

@@ -57,11 +57,22 @@ enum Verb {
     },
     /// Detach a VM's volumes, even from a dead host; their data stays
     #[command(alias = "rm")]
-    Delete { name: String },
+    Delete {
+        name: String,
+        /// Go ahead though a disk is being written. Its guest then gets I/O errors until it is restarted
+        #[arg(long)]
+        force: bool,
+    },
     /// Attach one more volume to a VM
     AddDisk { name: String, volume: String },
     /// Detach one of a VM's volumes; unplug it from the guest first
-    RemoveDisk { name: String, volume: String },
+    RemoveDisk {
+        name: String,
+        volume: String,
+        /// Go ahead though it is being written
+        #[arg(long)]
+        force: bool,
+    },
     /// Give a VM one volume on a host, as Cinder does; on a second host, this begins a migration
     Connect {
         /// The VM
@@ -105,8 +116,11 @@ impl Verb {
                     None => format!("{}\n\n{}", describe(attachment), hypervisor::advice(&disks)),
                 })
             }
-            Self::Delete { name } => {
+            Self::Delete { name, force } => {
                 if let Some(attachment) = if_found(api.attachment(&name).await)? {
+                    if !force {
+                        check_unwritten(api, &name, &attachment.volumes).await?;
+                    }
                     api.meaning(attachment.meant()).detach(&name).await?;
                 }
                 out.done(format!("{name} is detached"))
@@ -114,9 +128,12 @@ impl Verb {
             Self::AddDisk { name, volume } => {
                 out.show(&api.add_disk(&name, &volume).await?, describe)
             }
-            Self::RemoveDisk { name, volume } => {
-                let api = api.meaning(api.attachment(&name).await?.meant());
-                out.show(&api.remove_disk(&name, &volume).await?, describe)
+            Self::RemoveDisk { name, volume, force } => {
+                let meant = api.attachment(&name).await?.meant();
+                if !force {
+                    check_unwritten(api, &name, std::slice::from_ref(&volume)).await?;
+                }
+                out.show(&api.meaning(meant).remove_disk(&name, &volume).await?, describe)
             }
             Self::Connect { name, volume, connection, host, device, no_hold_writes } => {
                 let hold_writes = no_hold_writes.then_some(false);
@@ -130,6 +147,21 @@ impl Verb {
                 out.done(format!("{volume} has no connection {connection}"))
             }
         }
+    }
+}
+
+/// A detach fences a guest for good: attaching again gives the disk another socket.
+async fn check_unwritten(api: &Client, vm: &str, volumes: &[String]) -> Result<(), Error> {
+    // The attachment has just gone, or the controller is of release 0.3.0.
+    let Some(mut written) = if_found(api.written_disks(vm).await)? else { return Ok(()) };
+    written.volumes.retain(|it| volumes.contains(it));
+    match written.volumes.is_empty() {
+        true => Ok(()),
+        false => Err(Error::Conflict(format!(
+            "{vm} is writing to {}. Stop the guest, or unplug the disk. To take it away all the same, \
+             add --force",
+            written.volumes.join(", ")
+        ))),
     }
 }
 

@@ -120,9 +120,13 @@ impl Evacuate {
         for host in &self.to {
             if self.hosts.contains(host) {
                 return Err(Error::Usage(format!("{host} can't both be emptied and take VMs")));
-            } else if !api.host(host).await?.up {
-                return Err(Error::Conflict(format!("{host} is down, so leave it out of --to")));
             }
+            let why = match api.host(host).await? {
+                baton_api::Host { up: false, .. } => "down",
+                baton_api::Host { maintenance: true, .. } => "under maintenance",
+                _ => continue,
+            };
+            return Err(Error::Conflict(format!("{host} is {why}, so leave it out of --to")));
         }
         Ok(())
     }

@@ -38,6 +38,15 @@ enum Verb {
     /// Show one host
     #[command(alias = "get")]
     Show { name: String },
+    /// Mark a host as under maintenance, or end that
+    ///
+    /// No VM can then be attached to it or moved there, and no warning or alert tells of its absence.
+    /// Its VMs stay until they are moved.
+    Maintenance {
+        name: String,
+        #[arg(value_parser = ["on", "off"])]
+        state: String,
+    },
     /// Move every libvirt guest off these hosts, and say where each one is
     ///
     /// It runs baton-virsh-migrate for each. Ctrl-C cancels the moves under way.
@@ -75,6 +84,10 @@ impl Hosts {
             Verb::Show { name } => {
                 self.remote.call(async |api, out| out.one(api.host(&name).await?))
             }
+            Verb::Maintenance { name, state } => {
+                let change = baton_api::HostChange { maintenance: state == "on" };
+                self.remote.call(async |api, out| out.one(api.change_host(&name, change).await?))
+            }
             Verb::Evacuate(evacuate) => evacuate.run(&self.remote),
             Verb::Resume(resume) => resume.run(&self.remote),
             Verb::Restart { config } => {
@@ -94,6 +107,10 @@ impl Row for Host {
     const HEADER: &[&str] = &["NAME", "STATE"];
 
     fn cells(&self) -> Vec<String> {
-        vec![self.name.clone(), if self.up { "up" } else { "down" }.into()]
+        let (state, mark) = (
+            if self.up { "up" } else { "down" },
+            self.maintenance.then_some(", under maintenance"),
+        );
+        vec![self.name.clone(), format!("{state}{}", mark.unwrap_or_default())]
     }
 }

@@ -45,6 +45,7 @@ mod top;
 mod unpack;
 mod up;
 mod upgrade;
+mod upkeep;
 mod volume;
 
 use std::path::PathBuf;
@@ -116,6 +117,8 @@ enum Command {
     Rack(domain::Domains),
     /// Drain and undrain all the nodes of a zone
     Zone(domain::Domains),
+    /// Show or change the pace of repair and balancing, for all controllers
+    Upkeep(upkeep::Upkeep),
     /// Run and inspect host agents
     Host(host::Hosts),
     /// Run the plug-ins of the driver for Kubernetes
@@ -187,6 +190,7 @@ fn run(command: Command) -> Result<(), Error> {
         Command::Migration(migrations) => migrations.run(),
         Command::Node(nodes) => nodes.run(),
         Command::Rack(racks) => racks.run(baton_api::Domain::Rack),
+        Command::Upkeep(upkeep) => upkeep.run(),
         Command::Zone(zones) => zones.run(baton_api::Domain::Zone),
         Command::Host(hosts) => hosts.run(),
         Command::Csi(csi) => csi.run(),

@@ -29,7 +29,7 @@ pub enum Verb {
         #[arg(long = baton_host::TAKE_OVER_FLAG, hide = true)]
         takes_over: bool,
     },
-    /// Check a config file and the certificates that it names, and start nothing
+    /// Check a config file and the certificates and drives that it names, and start nothing
     Check {
         /// Its settings, in TOML; deploy/config has an example for each role
         #[arg(long, value_name = "FILE")]
@@ -56,6 +56,10 @@ impl Verb {
             }
             Self::Check { config } => {
                 let checked = check(role, &config).map_err(Error::Role)?;
+                if role == Role::Node {
+                    let check = |it| Ok(baton_node::check_drives(&it, &checked)?);
+                    load_config(&config).and_then(check).map_err(Error::Role)?;
+                }
                 let (identity, cluster) = (checked.identity(), checked.cluster());
                 output::print(&format!(
                     "{} is good: {identity} of cluster {cluster}",

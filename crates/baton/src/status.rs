@@ -56,9 +56,12 @@ fn describe(status: &Status) -> String {
     let troubled = troubled.into_iter().filter(|(_, sample)| sample.count > 0);
     let troubled = troubled.map(|(kind, sample)| (kind, name_some(sample)));
     let left = status.rebuild_left_s.map(|seconds| ("time left", spell_time(seconds)));
+    let marked = Some(&status.hosts_under_maintenance).filter(|it| !it.is_empty());
+    let marked = marked.map(|it| ("maintenance", it.join(" ")));
     let zones = status.zones.as_ref().map(|it| ("zones", spell_zones(it)));
-    let mut parts =
-        vec![fields(summary.into_iter().chain(zones).chain(latency).chain(troubled).chain(left))];
+    let mut parts = vec![fields(
+        summary.into_iter().chain(zones).chain(marked).chain(latency).chain(troubled).chain(left),
+    )];
     for problem in &status.problems {
         parts.push(format!("{}: {}\n  {}", problem.severity, problem.message, problem.advice));
     }

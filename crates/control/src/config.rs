@@ -63,7 +63,7 @@ fn certificate_life_s() -> u64 {
 /// Each holder's name, and its token.
 pub type Tokens = std::collections::BTreeMap<String, String>;
 
-/// The pace of repair and balancing.
+/// The pace of repair and balancing. What is changed here holds for every controller.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Upkeep {

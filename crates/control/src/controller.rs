@@ -12,6 +12,7 @@ use crate::attachments::disks::Disks;
 use crate::attachments::exports::Exports;
 use crate::attachments::holds::MigrationHolds;
 use crate::attachments::migrations::Migrations;
+use crate::attachments::writes::WriteWatches;
 use crate::backups::deposits::Deposits;
 use crate::backups::guard::StandbyGuard;
 use crate::backups::schedules::Schedules;
@@ -53,6 +54,7 @@ use crate::salvage::exports::RemnantExports;
 use crate::salvage::replaced::Replaced;
 use crate::salvage::succession::Successions;
 use crate::salvage::v18::OldSalvages;
+use crate::settings::{Settings, SharedUpkeep};
 use crate::snapshots::Snapshots;
 use crate::snapshots::clones::Clones;
 use crate::snapshots::exports::SnapshotExports;
@@ -136,10 +138,12 @@ impl Controller {
         let versions =
             Arc::new(Versions::new(&name, version, catalog.clone(), links.clone(), fleet.clone()));
         let witnesses = Witnesses::new(&catalog, &links, &fleet, &versions);
+        let (configured, upkeep) = (upkeep.clone(), SharedUpkeep::new(upkeep));
+        let settings = Settings::new(&name, &configured, &upkeep, &catalog, &versions);
         let numbers = Numbers::new(&catalog, &fleet);
         let room = Room::new(&catalog, &links, &targets, &fleet, &upkeep);
 
-        let hosts = Hosts::new(&catalog, &links, &fleet, &registrar);
+        let hosts = Hosts::new(&catalog, &links, &fleet, &registrar, &versions);
         let old_rebuilds = OldRebuilds::new(&catalog, &fleet, &continuity);
         let deletions = Deletions::new(&catalog, &links, &targets, &fleet, &old_rebuilds);
         let remnants = Remnants::new(&catalog, &links, &fleet);
@@ -467,6 +471,8 @@ impl Controller {
             node_modes,
             node_views,
             domain_drains,
+            settings,
+            write_watches: WriteWatches::new(&catalog, &targets),
             rebuilder,
             registrar: registrar.clone(),
             remnant_exports,

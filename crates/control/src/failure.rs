@@ -152,6 +152,10 @@ pub enum Failure {
     InTransit(String),
     #[error("{0} needs the upgrade to be finalised: run `baton upgrade finalise`")]
     Unfinalised(&'static str),
+    #[error(
+        "host {0} is under maintenance: choose another, or run `baton host maintenance {0} off`"
+    )]
+    UnderMaintenance(String),
     #[error("the backup of {0} is not due, or another worker has it: take another job")]
     BackupNotDue(String),
     #[error(
@@ -504,7 +508,7 @@ impl Failure {
             NoRemnant(_) | RemnantInUse(_) => Code::Conflict,
             NoSecondNode(_) | Dormant(_) | InTransit(_) => Code::Unavailable,
             SourceSilent(..) | Rereading(..) => Code::Unavailable,
-            Unfinalised(_) | BackupNotDue(_) => Code::Conflict,
+            Unfinalised(_) | UnderMaintenance(_) | BackupNotDue(_) => Code::Conflict,
             Unpromoted { .. } | HalfFilled(_) | HalfUpdated { .. } => Code::Conflict,
             Rebuilding => Code::Rebuilding,
             Superseded(_) | Unadmitted(_) | NoRoster => Code::Unavailable,

@@ -7,14 +7,14 @@ use std::time::Duration;
 use baton_api::{self as api, Page, Paging};
 use baton_proto::admin::{Command, CommandError, Done, Export};
 use baton_proto::limits::SILENCE;
-use baton_proto::{Grant, HostId, Identity, Party, Role, VolumeId};
+use baton_proto::{Grant, HostId, Identity, Party, Role, Version, VolumeId};
 use futures_util::future::join_all;
 
 use crate::attachments::last_writes::LastWrites;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Disk, Host};
-use crate::failure::{CONTENDED, Failure, Result};
-use crate::members::{Fleet, Links, Registrar, Roster};
+use crate::failure::{CONTENDED, Failure, Result, check_name, known};
+use crate::members::{Fleet, Links, Registrar, Roster, Versions};
 use crate::part::part;
 
 const UNEXPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -37,6 +37,7 @@ part! {
         links: Arc<Links>,
         fleet: Arc<Fleet>,
         registrar: Arc<Registrar>,
+        versions: Arc<Versions>,
     }
     owns {
         last_writes: LastWrites,
@@ -48,6 +49,27 @@ impl Hosts {
         let host: Host = self.catalog.known("host", name).await?;
         self.fleet.await_dialling(|| self.absence(host.id()).is_some()).await;
         Ok(self.show(host))
+    }
+
+    pub async fn change(&self, name: &str, change: api::HostChange) -> Result<api::Host> {
+        check_name(name)?;
+        if self.versions.in_force() < Version::SHARED_SETTINGS {
+            return Err(Failure::Unfinalised("marking a host"));
+        }
+        let mut transaction = self.catalog.transaction();
+        let mut host: Host = known(transaction.get(name).await?, "host", name)?;
+        host.is_under_maintenance.0 = change.maintenance;
+        transaction.put(&host);
+        self.registrar.commit(transaction).await?;
+        Ok(self.show(host))
+    }
+
+    /// Comes before a VM is attached to the host, or begins to move there.
+    pub fn check_takes_vms(&self, name: &str) -> Result<()> {
+        match self.fleet.roster().hosts_under_maintenance.contains(name) {
+            true => Err(Failure::UnderMaintenance(name.to_owned())),
+            false => Ok(()),
+        }
     }
 
     pub async fn page(&self, paging: &Paging) -> Result<Page<api::Host>> {
@@ -62,7 +84,11 @@ impl Hosts {
     }
 
     fn show(&self, host: Host) -> api::Host {
-        api::Host { up: self.absence(host.id()).is_none(), name: host.name }
+        api::Host {
+            up: self.absence(host.id()).is_none(),
+            maintenance: host.is_under_maintenance.0,
+            name: host.name,
+        }
     }
 
     fn absence(&self, host: HostId) -> Option<Absence> {

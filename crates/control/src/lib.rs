@@ -44,6 +44,7 @@ mod repeat;
 mod rig;
 mod room;
 mod salvage;
+mod settings;
 mod snapshots;
 mod status;
 mod tls;

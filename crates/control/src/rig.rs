@@ -74,7 +74,7 @@ impl Rig {
         let guard = crate::catalog::Guard::new(&folder.path().join("mark")).unwrap();
         let catalog = catalog.guarded(Arc::new(guard)).unwrap();
         let mut transaction = catalog.unguarded().transaction();
-        HOSTS.iter().for_each(|&name| transaction.put(&Host { name: name.into() }));
+        HOSTS.iter().for_each(|&name| transaction.put(&Host::new(name.into())));
         transaction.put(&RosterVersion(1));
         catalog.begin_run(transaction).await.unwrap();
 

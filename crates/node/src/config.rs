@@ -12,6 +12,8 @@ use rustix::thread::CpuSet;
 use serde::{Deserialize, Serialize};
 
 pub const CORES_MAX: u16 = 254;
+/// Less is a size whose unit has been forgotten.
+const DRIVE_BYTES_MIN: u64 = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -68,8 +70,9 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drives: Vec<PathBuf>,
     pub controllers: Vec<baton_net::Address>,
-    /// How many bytes it may use, split evenly over `drives`. The default is all that they have.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// How many bytes it may use, or a size such as "4T", split evenly over `drives`. The default is all
+    /// that they have.
+    #[serde(default, deserialize_with = "size", skip_serializing_if = "Option::is_none")]
     pub capacity: Option<u64>,
     /// Folders take all of `capacity` from their file systems, and are then used as block devices are.
     ///
@@ -125,6 +128,8 @@ pub enum ConfigError {
     Runtime,
     #[error("`preallocate` needs `capacity`, which says how much to take")]
     Preallocate,
+    #[error("`capacity` is {0} bytes, which holds nothing: write it with its unit, as in \"4T\"")]
+    Capacity(u64),
 }
 
 impl Config {
@@ -148,6 +153,9 @@ impl Config {
             |it: &PathBuf| self.drives.iter().chain([&self.data]).any(|on| it.starts_with(on));
         require(!self.runtime.as_ref().is_some_and(is_stored), ConfigError::Runtime)?;
         require(!self.preallocate || self.capacity.is_some(), ConfigError::Preallocate)?;
+        let capacity = self.capacity.unwrap_or(u64::MAX);
+        let is_enough = capacity / self.drive_paths().len() as u64 >= DRIVE_BYTES_MIN;
+        require(is_enough, ConfigError::Capacity(capacity))?;
         require(!self.controllers.is_empty(), ConfigError::NoController)
     }
 
@@ -172,6 +180,23 @@ impl Config {
     pub fn drive_paths(&self) -> Vec<PathBuf> {
         if self.drives.is_empty() { vec![default_drive(&self.data)] } else { self.drives.clone() }
     }
+}
+
+/// Every unit is a power of 1,024, as on the command line.
+fn size<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
+    const EXPECTED: &str = "expected a number of bytes, or a size such as \"4T\"";
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Size {
+        Bytes(u64),
+        Text(String),
+    }
+    let bytes = match Size::deserialize(from) {
+        Ok(Size::Bytes(bytes)) => Some(bytes),
+        Ok(Size::Text(text)) => parse_size::Config::new().with_binary().parse_size(text).ok(),
+        Err(_) => None,
+    };
+    bytes.map(Some).ok_or_else(|| serde::de::Error::custom(EXPECTED))
 }
 
 /// Where a node with this `data` keeps its replicas, unless its config lists drives.

@@ -118,6 +118,24 @@ impl Drives {
         }
     }
 
+    /// Fails if a start would refuse a drive, or leave it out. It changes nothing, and the node may be running.
+    pub fn check(config: &Config, owner: u64) -> Result<(), Error> {
+        let file = config.data.join(CHANGES_FILE);
+        let changes = Changes::read(&file).map_err(|error| Error::File { path: file, error })?;
+        for path in changes.applied_to(&config.drive_paths()) {
+            if path.starts_with(&config.data) && !path.exists() {
+                continue;
+            }
+            FileDevice::check(&path).map_err(|error| Error::File { path: path.clone(), error })?;
+            // One that is busy is most likely this node's own.
+            if let Some(Ok(device)) = (!path.is_dir()).then(|| FileDevice::open(&path)) {
+                let name = path.display().to_string();
+                DriveSpec { name, device, capacity_bytes: None }.version(owner)?;
+            }
+        }
+        Ok(())
+    }
+
     /// The latest version that a drive's label has. It labels none.
     pub fn version(config: &Config, owner: u64) -> Result<Version, Error> {
         let list = List::open(config)?;
@@ -365,13 +383,11 @@ impl List {
         let (configured, file) = (config.drive_paths(), config.data.join(CHANGES_FILE));
         let bad_file = |error| Error::File { path: file.clone(), error };
         let (saved, spare) = (Changes::read(&file).map_err(bad_file)?, SpareList::of(config));
-        let changes = match file.exists() {
-            true => saved.clone(),
-            false => Changes { added: spare.drives_with_data(), removed: Vec::new() },
+        let paths = match file.exists() {
+            true => saved.applied_to(&configured),
+            false => Changes { added: spare.drives_with_data(), removed: Vec::new() }
+                .applied_to(&configured),
         };
-        let kept = configured.iter().filter(|path| !changes.removed.contains(path));
-        let added = changes.added.iter().filter(|path| !configured.contains(path));
-        let paths: Vec<_> = kept.chain(added).cloned().collect();
         let capacity_bytes = config.capacity.map(|bytes| bytes / configured.len() as u64);
         let mut list = Self {
             data: config.data.clone(),
@@ -490,6 +506,11 @@ impl List {
 }
 
 impl Changes {
+    fn applied_to(&self, configured: &[PathBuf]) -> Vec<PathBuf> {
+        let kept = configured.iter().filter(|path| !self.removed.contains(path));
+        kept.chain(self.added.iter().filter(|path| !configured.contains(path))).cloned().collect()
+    }
+
     fn read(file: &Path) -> io::Result<Self> {
         match fs::read(file) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),

@@ -73,6 +73,21 @@ pub fn check(config: &Config) -> Result<Credentials, Error> {
     Ok(Credentials::load_as(&config.credentials, &Identity::new(Role::Node, &config.name))?)
 }
 
+/// The same for its drives. A start goes on without one that is missing, if it can.
+pub fn check_drives(config: &Config, credentials: &Credentials) -> Result<(), Error> {
+    drives::Drives::check(config, owner(config, credentials))
+}
+
+/// For one that no config lists yet.
+pub fn check_drive(path: &std::path::Path) -> io::Result<()> {
+    baton_store::drive::FileDevice::check(path)
+}
+
+/// What its drives' labels say.
+fn owner(config: &Config, credentials: &Credentials) -> u64 {
+    NodeId::named(&format!("{}/{}", credentials.cluster(), config.name)).0
+}
+
 /// Runs the node. It returns after SIGTERM, or if it can't start or a shard fails. The process must
 /// then end: the other replicas take over at once from a dead node, but must time out a crippled one.
 pub fn run(config: Config) -> Result<(), Error> {
@@ -80,7 +95,7 @@ pub fn run(config: Config) -> Result<(), Error> {
     let (cluster, identity) = (credentials.cluster().to_string(), credentials.identity());
     let folder = DataFolder::claim(&config.data, &cluster, &identity.to_string())?;
     folder.check_unlabelled(|| Directory::check_format(&folder.path().join("directory")))?;
-    let owner = NodeId::named(&format!("{cluster}/{}", config.name)).0;
+    let owner = owner(&config, &credentials);
     let heard = await_version(&config, &credentials, &folder, owner)?;
     let (drives, stores) = stores::open(&config, &credentials, Stamp { owner, version: heard })?;
     // The folder or the drives may be new, or may have missed a rise.

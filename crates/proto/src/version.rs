@@ -58,6 +58,8 @@ impl Version {
     pub const FLUSHED_MARKS: Self = Self(21);
     /// A volume can end within a block, at any sector.
     pub const SECTOR_SIZES: Self = Self(21);
+    /// The catalog has the controllers' settings for upkeep, and the hosts that are under maintenance.
+    pub const SHARED_SETTINGS: Self = Self(21);
     /// A node can name a zone, and a placement keeps its members' zones apart.
     pub const ZONES: Self = Self(21);
     /// A shard can be asked to read its copy through.

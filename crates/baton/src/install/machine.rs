@@ -29,6 +29,12 @@ pub struct Options {
     /// How many cores a node uses [default: as before, or half of the machine's, up to 8]
     #[arg(long)]
     cores: Option<u16>,
+    /// A node's block devices or folders [default: as before, or a folder in its data folder]
+    #[arg(long, value_name = "PATH", value_delimiter = ',', value_parser = drive)]
+    drives: Vec<String>,
+    /// The most that a node stores, such as 4T, split evenly over its drives [default: all that they have]
+    #[arg(long, value_name = "SIZE", value_parser = crate::size::parse)]
+    capacity: Option<u64>,
     /// Where a node or a host finds the controllers, such as baton.example.com:7401 [default: their addresses]
     #[arg(long, value_name = "NAME:PORT", value_delimiter = ',')]
     controllers: Vec<baton_net::Address>,
@@ -37,6 +43,13 @@ pub struct Options {
     no_start: bool,
     #[command(flatten)]
     paths: Paths,
+}
+
+/// It is checked before the invitation is used up.
+fn drive(path: &str) -> Result<String, String> {
+    let path = std::path::absolute(path).map_err(|it| it.to_string())?;
+    baton_node::check_drive(&path).map_err(|it| it.to_string())?;
+    Ok(path.display().to_string())
 }
 
 #[derive(Clone, clap::Args)]
@@ -198,8 +211,16 @@ impl Machine {
             config.extend(zone.map(|it| ("zone".into(), it.clone().into())));
             if let Some(former) = former {
                 config.insert("port".into(), u32::from(former.port).into());
-                self.keep_drives(&former.drives, &mut config);
             }
+            match former {
+                _ if !self.options.drives.is_empty() => {
+                    config.insert("drives".into(), self.options.drives.clone().into());
+                }
+                Some(former) => self.keep_drives(&former.drives, &mut config),
+                None => {}
+            }
+            let capacity = self.options.capacity.map(|it| it.min(i64::MAX as u64) as i64);
+            config.extend(capacity.map(|it| ("capacity".into(), it.into())));
         }
         // The group comes with the package, which another root may lack.
         if !self.paths().is_system() {
@@ -275,11 +296,37 @@ impl Machine {
             for path in [paths.config(role), paths.credentials(role)] {
                 paths.give(&path, &format!("baton-{role}"))?;
             }
+            if role == Role::Node && paths.is_system() && !self.options.drives.is_empty() {
+                self.open_drives_to_the_node()?;
+            }
             if role != Role::Node || self.unready_drives.is_none() {
                 self.start_unit(&format!("baton-{role}"))?;
             }
         }
         Ok(self.starts())
+    }
+
+    /// The unit hides every device and folder, and its user owns none.
+    fn open_drives_to_the_node(&self) -> Result<(), Error> {
+        let (paths, mut unit) = (self.paths(), String::from("[Service]\n"));
+        for drive in &self.options.drives {
+            paths.give(Path::new(drive), "baton-node")?;
+            let quoted = format!("{drive:?}").replace('%', "%%");
+            unit += &match Path::new(drive).is_dir() {
+                true => format!("ReadWritePaths=-{quoted}\n").replacen("-\"", "\"-", 1),
+                // udev gives a device back to root at each boot.
+                false => format!(
+                    "PrivateDevices=no\nExecStartPre=-+/bin/chown baton-node {}\n",
+                    quoted.replace('$', "$$")
+                ),
+            };
+        }
+        let folder = paths.at("/etc/systemd/system/baton-node.service.d");
+        let file = folder.join("drives.conf");
+        fs::create_dir_all(&folder)
+            .and_then(|()| fs::write(&file, unit))
+            .map_err(Error::file(&file))?;
+        run(Command::new("systemctl").arg("daemon-reload")).map(drop)
     }
 
     pub fn start_unit(&self, unit: &str) -> Result<(), Error> {

@@ -302,3 +302,27 @@ fn the_page_counts_neither_a_removed_node_nor_its_space() {
     tab.wait_for("#figures", "Nodes up 3 of 3");
     assert_ne!(capacity(&mut tab), before);
 }
+
+/// H509.
+#[test]
+fn a_search_finds_new_volumes_keeps_the_focus_and_outlasts_an_outage() {
+    let cluster = TestCluster::start();
+    cluster.api.vm("vm", "h1", &["db-root", "other"], GIB);
+    let mut tab = Tab::open(&cluster, "other");
+    tab.wait_for("#volumes", "other");
+    tab.submit("#find-volumes", "db-");
+    wait_until("it had searched", || !tab.text("#volumes").contains("other"));
+    tab.wait_for("#volumes", "db-root");
+    tab.on("#volumes a", "focus()");
+    crate::control_edges::create(&cluster.api, "db-data");
+    tab.wait_for("#volumes", "db-data");
+    assert_eq!(tab.on("#volumes a:focus", "innerText"), "db-root");
+
+    ["n1", "n2"].iter().for_each(|it| cluster.process(it).pause().unwrap());
+    wait_until("it showed the outage", || {
+        let shown = tab.text("#volumes");
+        assert!(shown.contains("db-root"), "{shown}");
+        shown.matches("unavailable").count() == 2
+    });
+    ["n1", "n2"].iter().for_each(|it| cluster.process(it).resume().unwrap());
+}

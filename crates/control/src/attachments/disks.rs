@@ -135,6 +135,9 @@ impl Disks {
             }
             volumes.push(volume);
         }
+        if attachment.disks.is_empty() {
+            self.hosts.check_takes_vms(&attachment.host)?;
+        }
         self.hosts.ready(&attachment.host).await?;
         let floor = volumes.iter().map(|volume| volume.highest).fold(attachment.highest, Ord::max);
         let generation = self.numbers.generation(floor).await?;

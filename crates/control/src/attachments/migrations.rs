@@ -186,6 +186,7 @@ impl Migrations {
             transaction.commit().await?;
             return Err(Failure::SameHost(attachment.host));
         }
+        self.hosts.check_takes_vms(&new.to)?;
         self.hosts.ready(&new.to).await?;
         let generation = self.numbers.generation(attachment.highest).await?;
         let migration = Migration {

@@ -6,7 +6,7 @@ pub mod exports;
 pub mod holds;
 pub mod last_writes;
 pub mod migrations;
-mod writes;
+pub mod writes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -37,6 +37,11 @@ pub struct Queued<Q, A> {
 }
 
 impl<Q, A> Queued<Q, A> {
+    #[cfg(test)]
+    pub fn unawaited(question: Q) -> Self {
+        Self { question, answer: oneshot::channel().0 }
+    }
+
     pub fn is_awaited(&self) -> bool {
         !self.answer.is_closed()
     }

@@ -19,6 +19,8 @@ use super::rows::{Era, WRITES_MAX};
 const OPERATIONS_MAX: usize = 128;
 /// Two more count the run's commits.
 const SWAPS_MAX: usize = OPERATIONS_MAX - WRITES_MAX - 2;
+/// etcd's default limit on a request is 1.5 MiB. The rest is for the keys' prefixes, and the encoding.
+const SHARED_BYTES_MAX: usize = 1 << 20;
 const QUEUE_MAX: usize = 1024;
 
 type Get = Queued<String, Option<Value>>;
@@ -171,16 +173,41 @@ fn independent_groups(batch: Vec<Queued<Swap, bool>>) -> Vec<Vec<Queued<Swap, bo
     let disturbs = |a: &Swap, b: &Swap| {
         a.writes.keys().any(|key| b.expected.contains_key(key) || b.writes.contains_key(key))
     };
-    let mut groups: Vec<Vec<Queued<Swap, bool>>> = Vec::new();
+    let mut groups: Vec<(usize, Vec<Queued<Swap, bool>>)> = Vec::new();
     for call in batch {
         let new = &call.question;
+        let rows = new.expected.iter().chain(&new.writes);
+        let bytes: usize = rows.map(|(key, it)| key.len() + it.as_ref().map_or(0, Vec::len)).sum();
         let clashes =
             |old: &Queued<Swap, bool>| disturbs(new, &old.question) || disturbs(&old.question, new);
-        match groups.iter_mut().find(|group| group.len() < SWAPS_MAX && !group.iter().any(clashes))
-        {
-            Some(group) => group.push(call),
-            None => groups.push(vec![call]),
+        let has_room = |(held, group): &&mut (usize, Vec<_>)| {
+            group.len() < SWAPS_MAX
+                && held + bytes <= SHARED_BYTES_MAX
+                && !group.iter().any(clashes)
+        };
+        match groups.iter_mut().find(has_room) {
+            Some((held, group)) => {
+                *held += bytes;
+                group.push(call);
+            }
+            None => groups.push((bytes, vec![call])),
         }
     }
-    groups
+    groups.into_iter().map(|(_, group)| group).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// H502.
+    #[test]
+    fn swaps_share_a_request_only_as_far_as_etcd_takes_its_bytes() {
+        let swap = |number: usize| {
+            let row = || [(number.to_string(), Some(vec![0; 100_000]))].into();
+            Queued::unawaited(Swap { expected: row(), writes: row() })
+        };
+        let groups = independent_groups((0..12).map(swap).collect());
+        assert_eq!(Vec::from_iter(groups.iter().map(Vec::len)), [5, 5, 2]);
+    }
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use http_body_util::BodyExt;
 use prost::Message;
 use tokio::time::{Instant, timeout_at};
 
@@ -84,13 +85,19 @@ impl Members {
         let request =
             self.http.post(url).header("content-type", "application/grpc").header("te", "trailers");
         let response = request.body(frame).send().await.map_err(|error| error.to_string())?;
-        // A call that fails has no message, and says why among its headers.
-        let why = response.headers().get("grpc-message").and_then(|why| why.to_str().ok());
-        let why = why.unwrap_or("no answer").to_owned();
-        let frame = response.bytes().await.map_err(|error| error.to_string())?;
-        Transacted::decode(frame.get(FRAME_HEADER_BYTES..).ok_or(why)?)
-            .map_err(|error| error.to_string())
+        read(response.into()).await
     }
+}
+
+/// A call that fails has no message. It says why among its headers, or over TLS among its trailers.
+async fn read(response: axum::http::Response<reqwest::Body>) -> Result<Transacted, String> {
+    let (head, body) = response.into_parts();
+    let body = body.collect().await.map_err(|error| error.to_string())?;
+    let why =
+        body.trailers().into_iter().chain([&head.headers]).find_map(|it| it.get("grpc-message"));
+    let why = why.and_then(|why| why.to_str().ok()).unwrap_or("no answer").to_owned();
+    Transacted::decode(body.to_bytes().get(FRAME_HEADER_BYTES..).ok_or(why)?)
+        .map_err(|error| error.to_string())
 }
 
 #[derive(Message)]
@@ -212,4 +219,22 @@ struct Pair {
     version: u64,
     #[prost(bytes = "vec", tag = "5")]
     value: Value,
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::http::{HeaderMap, Response};
+
+    use super::*;
+
+    /// H503.
+    #[tokio::test]
+    async fn an_error_among_the_trailers_is_reported() {
+        let why = "etcdserver: mvcc: database space exceeded";
+        let trailers =
+            HeaderMap::from_iter([("grpc-message".parse().unwrap(), why.parse().unwrap())]);
+        let body = http_body_util::Empty::<axum::body::Bytes>::new()
+            .with_trailers(async { Some(Ok(trailers)) });
+        assert_eq!(read(Response::new(reqwest::Body::wrap(body))).await.unwrap_err(), why);
+    }
 }

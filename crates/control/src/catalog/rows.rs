@@ -86,6 +86,7 @@ tables! {
     RosterVersion: "roster", |_| String::new();
     Witnessed: "marks", |row| row.node.to_string();
     Presence: "controllers", |row| row.controller.clone();
+    crate::settings::SettingsRow: "settings", |_| String::new();
     Leader: "leader", |_| String::new();
     Era: "era", |_| String::new();
     Unconfirmed: "unconfirmed", |row| format!("{}{}", Unconfirmed::prefix(row.up_to.is_some()), row.id);
@@ -841,9 +842,15 @@ impl Node {
 #[derive(Serialize, Deserialize)]
 pub struct Host {
     pub name: String,
+    #[serde(default)]
+    pub is_under_maintenance: baton_proto::Since<21, bool>,
 }
 
 impl Host {
+    pub fn new(name: String) -> Self {
+        Self { name, is_under_maintenance: baton_proto::Since(false) }
+    }
+
     pub fn id(&self) -> HostId {
         HostId::named(&self.name)
     }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use crate::attachments::Attachments;
 use crate::attachments::connections::Connections;
 use crate::attachments::migrations::Migrations;
+use crate::attachments::writes::WriteWatches;
 use crate::backups::schedules::Schedules;
 use crate::backups::standbys::Standbys;
 use crate::certificates::Certificates;
@@ -29,6 +30,7 @@ use crate::room::Room;
 use crate::salvage::Salvages;
 use crate::salvage::exports::RemnantExports;
 use crate::salvage::replaced::Replaced;
+use crate::settings::Settings;
 use crate::snapshots::Snapshots;
 use crate::snapshots::exports::SnapshotExports;
 use crate::status::Status;
@@ -72,7 +74,9 @@ pub struct Calls {
     pub snapshots: Arc<Snapshots>,
     pub standbys: Arc<Standbys>,
     pub status: Arc<Status>,
+    pub settings: Arc<Settings>,
     pub usage: Arc<Usage>,
+    pub write_watches: Arc<WriteWatches>,
     pub versions: Arc<Versions>,
     pub volume_changes: Arc<VolumeChanges>,
     pub volume_deletions: Arc<VolumeDeletions>,

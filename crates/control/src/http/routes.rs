@@ -76,6 +76,9 @@ pub fn calls() -> (Router<Arc<Calls>>, OpenApi) {
             .routes(routes!(drain_node))
             .routes(routes!(undrain_node))
             .routes(routes!(can_stop))
+            .routes(routes!(written_disks))
+            .routes(routes!(change_host))
+            .routes(routes!(upkeep, change_upkeep))
             .routes(routes!(drain_rack))
             .routes(routes!(undrain_rack))
             .routes(routes!(drain_zone))
@@ -415,6 +418,16 @@ async fn detach(
     repeat(|| control.attachments.detach(&name, &intent)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
+/// Watches a VM's disks for a second, and says which were written. A detach does not ask.
+#[utoipa::path(get, path = "/v1/attachments/{name}/written", params(("name" = String, Path)),
+    responses((status = OK, body = WrittenDisks)))]
+async fn written_disks(
+    State(control): Control,
+    Names([name]): Names<1>,
+) -> Result<Json<WrittenDisks>> {
+    repeat(|| control.write_watches.watch(&name)).await.map(Json)
+}
+
 /// Adds a disk to a VM.
 #[utoipa::path(put, path = "/v1/attachments/{name}/volumes/{volume}",
     params(("name" = String, Path), ("volume" = String, Path)),
@@ -528,6 +541,33 @@ async fn abort_migration(
 ) -> Result<Json<Migration>> {
     let intent = intent.taking(&["if_generation"])?;
     repeat(|| control.migrations.abort(&id, &intent)).await.map(Json)
+}
+
+/// Marks a host as under maintenance, or ends that.
+#[utoipa::path(patch, path = "/v1/hosts/{name}", params(("name" = String, Path)),
+    request_body = HostChange, responses((status = OK, body = Host)))]
+async fn change_host(
+    State(control): Control,
+    Names([name]): Names<1>,
+    Body(change): Body<HostChange>,
+) -> Result<Json<Host>> {
+    repeat(|| control.hosts.change(&name, change)).await.map(Json)
+}
+
+/// Gives the pace of repair and balancing, which all controllers share.
+#[utoipa::path(get, path = "/v1/upkeep", responses((status = OK, body = UpkeepSettings)))]
+async fn upkeep(State(control): Control) -> Result<Json<UpkeepSettings>> {
+    repeat(|| control.settings.get()).await.map(Json)
+}
+
+/// Changes those of its settings that are given.
+#[utoipa::path(patch, path = "/v1/upkeep", request_body = UpkeepSettings,
+    responses((status = OK, body = UpkeepSettings)))]
+async fn change_upkeep(
+    State(control): Control,
+    Body(change): Body<UpkeepSettings>,
+) -> Result<Json<UpkeepSettings>> {
+    repeat(|| control.settings.change(change)).await.map(Json)
 }
 
 /// Lists the storage nodes.

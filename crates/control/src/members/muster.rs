@@ -92,7 +92,7 @@ impl Mustered {
             if let Some(node) = &entry.node {
                 nodes.push(Node::of(node, old.iter().find(|old| old.name == member.name)));
             } else if (member.role, entry.state) == (Role::Host, MemberState::Active) {
-                hosts.push(Host { name: member.name.clone() });
+                hosts.push(Host::new(member.name.clone()));
             }
             enrolled.push(Enrolled { member, enrolment: entry.enrolment });
         }

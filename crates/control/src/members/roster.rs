@@ -26,6 +26,7 @@ pub struct Roster {
     pub nodes: BTreeMap<NodeId, Node>,
     pub domains: Domains,
     pub hosts: HashMap<HostId, String>,
+    pub hosts_under_maintenance: BTreeSet<String>,
     pub revoked: BTreeSet<Identity>,
     pub enrolments: BTreeMap<Identity, Enrolment>,
     /// The nodes of the latest signed roster that is confirmed. Version 18 has none.
@@ -55,6 +56,9 @@ impl Roster {
             version,
             domains: Domains::default(),
             nodes: nodes.into_iter().map(|node| (node.id(), node)).collect(),
+            hosts_under_maintenance: (hosts.iter().filter(|it| it.is_under_maintenance.0))
+                .map(|it| it.name.clone())
+                .collect(),
             hosts: hosts.into_iter().map(|host| (host.id(), host.name)).collect(),
             salvages: salvages.into_iter().map(|it| (it.volume, it.count)).collect(),
             revoked: revoked.into_iter().collect(),

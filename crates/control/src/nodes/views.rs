@@ -10,7 +10,6 @@ use baton_proto::limits::REPLICAS;
 use baton_proto::{NodeId, Party};
 use futures_util::future::join_all;
 
-use crate::Upkeep;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Node, Placed, Volume};
 use crate::failure::Result;
@@ -20,6 +19,7 @@ use crate::nodes::stakes::Stakes;
 use crate::part::part;
 use crate::problems::{NAMED_MAX, list, or_else, warning};
 use crate::room::Room;
+use crate::settings::SharedUpkeep;
 
 /// What would become of a node's replicas if it never returned, as far as its first few volumes show.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -35,7 +35,7 @@ pub enum Rebuild {
 
 part! {
     pub struct NodeViews {
-        upkeep: Upkeep,
+        upkeep: SharedUpkeep,
         catalog: Catalog,
         links: Arc<Links>,
         targets: Arc<Targets>,

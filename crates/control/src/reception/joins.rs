@@ -304,7 +304,7 @@ impl HostAdmission {
                 // This read makes the commit conditional. Without it, a late copy of the commit
                 // could put back an old version of the roster.
                 transaction.get::<Host>(&identity.name).await?;
-                transaction.put(&Host { name: identity.name.clone() });
+                transaction.put(&Host::new(identity.name.clone()));
                 registrar.commit(transaction).await.map(drop)
             }
         }

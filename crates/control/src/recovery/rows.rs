@@ -454,7 +454,7 @@ async fn write_members(
             node.shards.entry(index).or_insert(Shard { disk: DiskId::default() });
         }
     };
-    rewrite.put(&Vec::from_iter(contents.hosts().into_iter().map(|name| Host { name }))).await?;
+    rewrite.put(&Vec::from_iter(contents.hosts().into_iter().map(Host::new))).await?;
     mustered.write(links, rewrite, complete).await?;
     let mut witnessed = Vec::new();
     for (&node, marks) in &contents.marks {

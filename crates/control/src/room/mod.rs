@@ -17,12 +17,12 @@ use baton_proto::limits::REPLICAS;
 use baton_proto::{BaseId, NodeId, Party, ShardId, VolumeId};
 use futures_util::future::join_all;
 
-use crate::Upkeep;
 use crate::catalog::Catalog;
 use crate::catalog::rows::Volume;
 use crate::failure::{Failure, Result};
 use crate::members::{Fleet, Links, Targets};
 use crate::part::part;
+use crate::settings::SharedUpkeep;
 
 part! {
     pub struct Room {
@@ -30,7 +30,7 @@ part! {
         links: Arc<Links>,
         targets: Arc<Targets>,
         fleet: Arc<Fleet>,
-        upkeep: Upkeep,
+        upkeep: SharedUpkeep,
     }
     owns {
         report: capacity::ReportUnderWay,

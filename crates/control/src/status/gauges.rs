@@ -34,7 +34,8 @@ impl Gauges {
         metrics.nodes_down.set(nodes.iter().filter(|node| !node.up).count() as i64);
         let (hosts, absent_hosts) = self.hosts.count_and_absentees(&roster);
         metrics.hosts.set(hosts as i64);
-        metrics.hosts_down.set(absent_hosts.len() as i64);
+        let missed = absent_hosts.keys().filter(|it| !roster.hosts_under_maintenance.contains(*it));
+        metrics.hosts_down.set(missed.count() as i64);
         let reports = self.fleet.reports();
         let service = reports.service(self.unheld.list());
         for (gauge, count) in [

@@ -120,6 +120,7 @@ impl Status {
             catalog: self.continuity.state(),
             hosts: hosts as u64,
             hosts_up: (hosts - absent_hosts.len()) as u64,
+            hosts_under_maintenance: roster.hosts_under_maintenance.iter().cloned().collect(),
             volumes: service.served,
             snapshots: service.snapshots,
             filling: service.filling,
@@ -223,12 +224,14 @@ impl Status {
     }
 
     fn control_problems(&self, absent: &Absentees) -> Vec<Problem> {
-        let mut problems = Vec::new();
+        let (roster, mut problems) = (self.fleet.roster(), Vec::new());
         for (absence, state, remedy) in [
             (Absence::Disconnected, "are not connected", "Start their agents."),
             (Absence::Frozen, "do not answer", "Their agents are paused or hung: restart them."),
         ] {
-            let names = absent.iter().filter(|(_, it)| **it == absence);
+            let names = absent.iter().filter(|(name, it)| {
+                **it == absence && !roster.hosts_under_maintenance.contains(*name)
+            });
             let names = Vec::from_iter(names.map(|(name, _)| name.clone()));
             if !names.is_empty() {
                 problems.push(warning(
@@ -240,7 +243,6 @@ impl Status {
                 ));
             }
         }
-        let roster = self.fleet.roster();
         let mut stalled =
             Vec::from_iter(self.waits.stalled().into_iter().map(|it| roster.host_name(it)));
         stalled.sort();

@@ -8,12 +8,12 @@ use baton_proto::limits::REPLICAS;
 use baton_proto::peer::Space;
 use baton_proto::{Identity, NodeId, Party, Role};
 
-use crate::Upkeep;
 use crate::catalog::rows::Node;
 use crate::members::{Fleet, Links, Roster, Versions, WriteOffs};
 use crate::nodes::views::Rebuild;
 use crate::part::part;
 use crate::problems::{STUCK_FLUSH_US, critical, list, warning};
+use crate::settings::SharedUpkeep;
 
 const SLOW_FLUSH_US: u64 = 40_000;
 /// A node that has been away for less may have died since a peer last listed it as connected.
@@ -22,7 +22,7 @@ const NEARLY_FULL_PERCENT: u64 = 85;
 
 part! {
     pub struct NodeProblems {
-        upkeep: Upkeep,
+        upkeep: SharedUpkeep,
         links: Arc<Links>,
         fleet: Arc<Fleet>,
         versions: Arc<Versions>,
@@ -171,7 +171,7 @@ impl NodeProblems {
             false => ("has been down", "Start it."),
         };
         let window_s = Some(node.window_left_s()).filter(|&it| it > 0);
-        let left_s = self.upkeep.grace_s.checked_sub(away_s).max(window_s);
+        let left_s = self.upkeep.get().grace_s.checked_sub(away_s).max(window_s);
         let left_s = left_s.filter(|_| node.mode != NodeMode::Removing);
         let some = if rebuild == Rebuild::Whole { "" } else { "some of " };
         let advice = match (obstacle, left_s) {

@@ -9,18 +9,18 @@ use baton_proto::admin::Report;
 use baton_proto::limits::{EXTENT_BYTES, REPLICAS};
 use futures_util::future::join_all;
 
-use crate::Upkeep;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Move, Placed, Volume};
 use crate::failure::Result;
 use crate::members::{Fleet, Reports, Tally, Targets};
 use crate::part::part;
 use crate::problems::{LISTED_MAX, NAMED_MAX, critical, list, named, or_else, warning};
+use crate::settings::SharedUpkeep;
 use crate::volumes::views::VolumeViews;
 
 part! {
     pub struct VolumeProblems {
-        upkeep: Upkeep,
+        upkeep: SharedUpkeep,
         catalog: Catalog,
         targets: Arc<Targets>,
         fleet: Arc<Fleet>,

@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
-use crate::Upkeep;
 use crate::attachments::exports::Exports;
 use crate::catalog::rows::{Happening, Left, Move, Placed, Volume, VolumeName, Work, event};
 use crate::catalog::{Catalog, Transaction};
@@ -26,6 +25,7 @@ use crate::metrics::Metrics;
 use crate::nodes::stakes::Stakes;
 use crate::part::part;
 use crate::recovery::Witnesses;
+use crate::settings::SharedUpkeep;
 use crate::snapshots::clones::Clones;
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,7 +37,7 @@ const PAGES_AT_ONCE: usize = 16;
 
 part! {
     pub struct Mover {
-        upkeep: Upkeep,
+        upkeep: SharedUpkeep,
         catalog: Catalog,
         links: Arc<Links>,
         targets: Arc<Targets>,

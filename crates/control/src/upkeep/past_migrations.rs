@@ -9,11 +9,11 @@ use baton_api::MigrationState as State;
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
-use crate::Upkeep;
 use crate::catalog::rows::{Ended, Migration, WRITES_MAX, now_ms};
 use crate::catalog::{Catalog, Row};
 use crate::failure::Result;
 use crate::part::part;
+use crate::settings::SharedUpkeep;
 
 /// The target fleet makes 504,000 in a week. Ten times as many would fill etcd.
 const REMEMBERED_MAX: usize = 600_000;
@@ -29,7 +29,7 @@ const SEARCH_INTERVAL: Duration = Duration::from_secs(60);
 
 part! {
     pub struct PastMigrations {
-        upkeep: Upkeep,
+        upkeep: SharedUpkeep,
         catalog: Catalog,
     }
 }
@@ -37,7 +37,7 @@ part! {
 impl PastMigrations {
     /// The leader's work. What fails is found again.
     pub async fn run(&self) {
-        let memory = Duration::from_secs(self.upkeep.migration_memory_s);
+        let memory = Duration::from_secs(self.upkeep.get().migration_memory_s);
         loop {
             let due = self.due(memory, REMEMBERED_MAX).await.unwrap_or_default();
             let wait = if due.is_empty() { SEARCH_INTERVAL } else { MEMORY_MIN };
@@ -98,7 +98,7 @@ mod tests {
             transaction.put(&Ended { at_ms, migration: id });
         }
         transaction.commit().await.unwrap();
-        PastMigrations::new(&Upkeep::default(), &catalog)
+        PastMigrations::new(&SharedUpkeep::new(Default::default()), &catalog)
     }
 
     #[tokio::test]

@@ -15,12 +15,13 @@ use crate::catalog::rows::{Exported, Happening, Volume, is_nameless};
 use crate::copies::extent_bytes;
 use crate::failure::{Failure, Result, check_name};
 use crate::members::{Described, Fleet, Links, Registrar, Targets};
+use crate::paging;
 use crate::part::part;
-use crate::{Upkeep, paging};
+use crate::settings::SharedUpkeep;
 
 part! {
     pub struct VolumeViews {
-        upkeep: Upkeep,
+        upkeep: SharedUpkeep,
         catalog: Catalog,
         links: Arc<Links>,
         targets: Arc<Targets>,
@@ -207,11 +208,11 @@ fn as_catalogued(volume: Volume) -> api::Volume {
         unfinished: volume.filler().is_some(),
         limits: volume.shown_limits(),
         follows: volume.shown_follows(),
+        size_bytes: volume.size_bytes(),
+        growing_to_bytes: volume.growing_to_bytes(),
         name: volume.name,
         id: volume.id.0,
         revision: volume.revision,
-        size_bytes: volume.size_bytes(),
-        growing_to_bytes: volume.growing_to_bytes(),
         used_bytes: 0,
         occupied_bytes: 0,
         unreadable_bytes: 0,
