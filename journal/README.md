@@ -28,6 +28,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Unanswered relays](unanswered-relays.md): it gives up sooner still if a request is waiting.
 - [Failure domains](failure-domains.md): joint consensus keeps every quorum on two nodes and in two racks.
 - [Zones](zones.md): the widest kind of failure domain that a cluster has three of.
+- [Moving in](moving-in.md): exact sizes, imports from a pipe, and a running guest's disks.
 - [Catch-up by version](catch-up-by-version.md): one mechanism for catch-up, rebuild and damage.
 - [Forgotten epochs](bugs/L62-too-many-elections.md): a replica that can no longer be checked is set aside.
 - [Zeros that keep their space](bugs/W86-zeros-without-holes.md): the agent writes them, and no format changes.
@@ -427,6 +428,8 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [H445](bugs/H445-a-sick-node-bars-a-second-revert.md),
   [H446](bugs/H446-a-clone-waits-for-a-dead-node.md),
   [H450](bugs/H450-the-simulator-tends-a-deleted-clone.md),
+  [H501](bugs/H501-a-locked-bucket-refuses-backups.md), [H502](bugs/H502-a-batch-too-large-for-etcd.md), [H503](bugs/H503-etcds-errors-read-as-no-answer.md), [H505](bugs/H505-a-detach-takes-a-writing-guests-disk.md),
+  [H506](bugs/H506-a-drained-node-is-rebuilt.md), [H507](bugs/H507-controllers-disagree-on-upkeep.md), [H508](bugs/H508-a-check-passes-a-bad-config.md), [H509](bugs/H509-the-live-pages-search.md),
   [H455](bugs/H455-a-blocked-log-drops-audit-lines.md), [H504](bugs/H504-a-guest-stays-paused-unnoticed.md),
   [H530](bugs/H530-overwrites-take-a-full-nodes-last-slabs.md),
   [H595](bugs/H595-too-many-missed-rewinds.md), [H620](bugs/H620-clones-that-free-a-base-only-together.md), [H621](bugs/H621-overwrites-exhaust-a-follower-that-is-not-needed.md), [H622](bugs/H622-overwrites-exhaust-one-of-two-followers-that-are-behind.md), [H770](bugs/H770-a-pod-returns-to-a-fenced-node.md), [H772](bugs/H772-a-revert-waits-for-a-node-that-is-just-full.md), [H640](bugs/H640-a-failing-log-drops-audit-lines.md),

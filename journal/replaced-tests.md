@@ -1565,3 +1565,9 @@ Model-reviewed: as strict. The first failing seed must still fail by the planted
 | --- | --- |
 | `an_answer_from_before_a_forgotten_acknowledgement…` | Its seed 0 failed once reconnections changed the dice; seeds 1 to 39 passed. Node 1's acknowledgement had not reached the target within the story's 3 ms, so there was none to forget, and the write waited for the hung drive. The set-up now allows 10 ms. The later cut, the limit and the checks are at the same times as before. |
 | `a_follower_that_loses_packets_does_not_slow_small_writes_on_average` | It is deleted, now that T215 is fixed and `…_in_no_run` has lost its mark. | Model-reviewed: stricter. Seeds 1 to 30 each have the limits that the deleted test put only on a total of 24. |
+
+## Sizes in sectors
+
+`a_malformed_request_gets_400` tried a size of 512 bytes, which is now valid. It tries 511, and 1 GiB and 256.
+`an_image_of_any_format_and_size_is_imported_exactly…` expected zeros up to the next 4 KiB. It now expects the image's exact length. Neither is a fault test.
+Model-reviewed: as strict for the new rule.

@@ -13,7 +13,8 @@ Examples:
   baton attachment show db
   qemu-system-x86_64 -m 4G $(baton attachment show db --only qemu)
   baton attachment add-disk db db-logs
-  baton attachment delete db";
+  baton attachment delete db
+  baton attachment move-in web --host h1 --allow-pause";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -42,6 +43,11 @@ enum Verb {
         #[arg(long, default_value = "nbd")]
         front_end: FrontEnd,
     },
+    /// Move a running libvirt guest's disks into new volumes, from whatever they are on
+    ///
+    /// Run it on the guest's host. The old disks are left as they were at the switch. If it fails or is
+    /// interrupted, the guest goes on, and it can be run again.
+    MoveIn(crate::move_in::MoveIn),
     /// List every attachment
     #[command(alias = "ls")]
     List,
@@ -107,6 +113,7 @@ impl Verb {
                 let new = NewAttachment { name, host, volumes, front_end: front_end.into() };
                 out.show(&api.create_attachment(&new).await?, describe)
             }
+            Self::MoveIn(move_in) => out.show(&move_in.run(api, out).await?, describe),
             Self::List => out.list(api.all::<Attachment>().await?),
             Self::Show { name, only, encryption } => {
                 let attachment = api.attachment(&name).await?;

@@ -168,16 +168,23 @@ fn libvirt(device: &str, Disk { volume, socket, serial, secret, .. }: &Disk) -> 
     };
     let luks = secret.map(luks).unwrap_or_default();
     let serial = serial.map(|it| format!("\n  <serial>{it}</serial>")).unwrap_or_default();
-    let socket = in_xml(socket);
+    let source = libvirt_source(volume, socket, &luks);
     format!(
         "<disk type='network' device='disk'>
   <driver name='qemu' type='raw' cache='none' discard='unmap' error_policy='stop'/>
-  <source protocol='nbd' name='{volume}'>
-    <host transport='unix' socket='{socket}'/>
-    <reconnect delay='{RECONNECT_DELAY_S}'/>{luks}
-  </source>
+  {source}
   <target dev='{device}' bus='virtio'/>{serial}
 </disk>"
+    )
+}
+
+pub fn libvirt_source(volume: &str, socket: &str, more: &str) -> String {
+    let socket = in_xml(socket);
+    format!(
+        "<source protocol='nbd' name='{volume}'>
+    <host transport='unix' socket='{socket}'/>
+    <reconnect delay='{RECONNECT_DELAY_S}'/>{more}
+  </source>"
     )
 }
 
@@ -203,7 +210,7 @@ fn libvirt_vhost_user(device: &str, Disk { socket, .. }: &Disk) -> String {
     )
 }
 
-fn in_xml(text: &str) -> String {
+pub fn in_xml(text: &str) -> String {
     text.replace('&', "&amp;").replace('<', "&lt;").replace('\'', "&apos;")
 }
 

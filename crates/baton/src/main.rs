@@ -26,6 +26,7 @@ mod install;
 mod local_paths;
 mod logging;
 mod migration;
+mod move_in;
 mod node;
 mod output;
 mod ova;
