@@ -21,3 +21,6 @@ packages need it anyway.
 **On a quiet machine** the ratios shrank, as we had feared: the deep writes' from 14.9 to 8.4, and the
 depth-1 write's from 3.3 to 2.8. A depth-1 write
 takes 913 µs there against the disk's 157. The rest is mostly [wake-ups](the-tail.md).
+
+**Through QEMU,** each system is reached by QEMU's own driver for it, with `qemu-img bench`. That writes one pattern, which neither system compresses.
+Only the first way into a system has a first fill, so Ceph's is by librbd. Its files are written in advance, and Baton's are not.

@@ -78,3 +78,20 @@ The check that replaced it needed three things before it could see that fault:
 - A guest that survives that. Under TCG, QEMU 7.2 loses the guest's own writes if its memory is a multiple of 256 KiB, and libvirt had rounded our odd size up to one. Three runs of three then crashed or hung. QEMU is now given the size directly.
 
 With the logging of reads taken out, the test of two moves failed in four runs of four, each time on that check. With it, the guest moved 100 times, through the same 34 faults, and nothing was wrong.
+
+### A bursting disk's round trip
+
+`peak-bursts.toml` ran once by each front end, for 12 s on 32 quiet cores, in a build whose profile was stale. These are means in µs, while a disk bursts.
+
+| | NBD, at depth 16 | vhost-user-blk, at depth 128 |
+| --- | --- | --- |
+| From the client's sending to its answer | 2,680 | 6,900 |
+| From the agent's sending to its waking for the answer: a read; a write | 2,205; 2,593 | 3,807; 4,218 |
+| Waiting in the agent for credit or a share | 0.4 | 1,786 |
+| The rest: sockets, wake-ups, and for vhost-user-blk the order of reports | 203 | 1,019 |
+| One turn of the agent; its wait for a CPU | 70; 39 | 51; 33 |
+| The disk's IOPS, of the 16,000 that it wants | 5,800 | 13,400 |
+| The fleet's write p99, ms | 2,519 | 172 |
+
+By NBD the agent and the client have about a ninth of the round trip, one turn and one wake-up of the agent's included. A read takes nearly as long as a write, so the rest is waiting for the shards' turns, and not for a commit.
+An agent that took no time at all would leave that disk under 7,000 IOPS. So we changed nothing in it.
