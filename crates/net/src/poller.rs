@@ -40,21 +40,13 @@ pub enum Awaited {
 pub struct Poller {
     poll: Poll,
     history: History,
-    timer: std::os::fd::OwnedFd,
-    armed_for: Time,
 }
-
-const TIMER: mio::Token = mio::Token(usize::MAX - 7);
 
 impl Poller {
     /// With a `spin_us` of 0 it always sleeps.
     pub fn new(spin_us: Option<u16>) -> io::Result<Self> {
         let spin_max = Duration::from_micros(spin_us.unwrap_or(SPIN_US).into());
-        use std::os::fd::AsRawFd;
-        let poll = Poll::new()?;
-        let timer = rustix::time::timerfd_create(rustix::time::TimerfdClockId::Monotonic, rustix::time::TimerfdFlags::CLOEXEC)?;
-        poll.registry().register(&mut mio::unix::SourceFd(&timer.as_raw_fd()), TIMER, mio::Interest::READABLE)?;
-        Ok(Self { poll, history: History::new(spin_max), timer, armed_for: Time(0) })
+        Ok(Self { poll: Poll::new()?, history: History::new(spin_max) })
     }
 
     pub fn registry(&self) -> &Registry {
@@ -63,7 +55,7 @@ impl Poller {
 
     /// Whether its waits have lately been those of one client's I/O.
     pub fn serves_one(&self) -> bool {
-        self.history.score >= SCORE_TO_SPIN && baton_proto::trial::get(b's', 1) > 0
+        self.history.score >= SCORE_TO_SPIN
     }
 
     /// Returns once there are events, or the deadline has passed.
@@ -74,28 +66,13 @@ impl Poller {
         awaited: Awaited,
     ) -> io::Result<()> {
         let began = now();
-        baton_proto::trial::tick(began.0);
-        let spin_until = began + self.history.spin(awaited) * baton_proto::trial::get(b's', 1) as u32;
+        let spin_until = began + self.history.spin(awaited);
         let mut time = began;
         loop {
             let is_spinning = time < spin_until;
             let timeout = if is_spinning { Some(Duration::ZERO) } else { until(deadline) };
-            let is_exact = baton_proto::trial::on(b't') && timeout.is_some_and(|it| !it.is_zero());
-            if is_exact && (self.armed_for <= time || deadline < self.armed_for) {
-                use rustix::time::*;
-                let it_value = Duration::from_micros(deadline.0).try_into().unwrap();
-                let once = Itimerspec { it_interval: Timespec { tv_sec: 0, tv_nsec: 0 }, it_value };
-                timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;
-                self.armed_for = deadline;
-            }
-            let result = self.poll.poll(events, timeout.filter(|_| !is_exact));
+            let result = self.poll.poll(events, timeout);
             time = now();
-            if result.is_ok() && !events.is_empty() && events.iter().all(|it| it.token() == TIMER) {
-                events.clear();
-                if time < deadline {
-                    continue;
-                }
-            }
             match result {
                 // io_uring interrupts the wait in order to post completions.
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}

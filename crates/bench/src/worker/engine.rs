@@ -312,16 +312,6 @@ impl Engine {
 
     fn judge(&mut self, context: &Context) -> Answer {
         let mut violations = Vec::new();
-        if let Ok(folder) = std::env::var("TR_TRACE") {
-            let mut out = Vec::new();
-            for vm in self.vms.values() {
-                for op in vm.history.disks.iter().flat_map(|it| &it.ops).filter(|it| it.purpose == Purpose::Load) {
-                    let words = [(self.plan.clock.origin + op.due as i64) as u64, op.answered.saturating_sub(op.due), op.answered.saturating_sub(op.sent), (vm.class as u64) << 32 | op.access.length | u64::from(op.access.kind == Kind::Write)];
-                    words.iter().for_each(|it| out.extend(it.to_le_bytes()));
-                }
-            }
-            std::fs::write(format!("{folder}/ops-{}", process::id()), out).unwrap();
-        }
         for vm in self.vms.values_mut() {
             vm.give_up();
             violations.extend(check::check(&vm.history, context));

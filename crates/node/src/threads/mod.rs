@@ -46,12 +46,6 @@ pub trait Turns {
     /// Whether a client waits for answers before it asks for more, so that a gap would slow it down.
     fn is_awaited(&self, now: Time) -> bool;
 
-    fn note_share(&mut self, _: f64) {}
-
-    fn has_just_submitted(&self) -> bool {
-        false
-    }
-
     /// Returns when the next is due, even with no event.
     fn turn(&mut self) -> Result<Time, Error>;
 }
@@ -112,17 +106,10 @@ impl<T: Turns> Threads<T> {
         let mut spacing = Spacing::default();
         loop {
             let deadline = guests.iter().map(|guest| guest.due).fold(due, Time::min);
-            if baton_proto::trial::on(b'y') && own.has_just_submitted() {
-                std::thread::yield_now();
-            }
             let idle_at = now();
-            baton_proto::trial::tick(idle_at.0);
             let gap_end = spacing.gap_end(idle_at, deadline);
             let gap_end = gap_end.filter(|_| guests.is_empty() && !own.is_awaited(idle_at));
             let is_in_gap = gap_end.map_or(Ok(false), |end| own.await_drives(end))?;
-            if is_in_gap && baton_proto::trial::on(b'l') {
-                own.wait(Time(0), drop)?;
-            }
             let has_events = is_in_gap
                 || own.wait(deadline, |index| {
                     guests.retain(|guest| guest.index != index);
@@ -149,7 +136,6 @@ impl<T: Turns> Threads<T> {
             }
             let Some(share) = load.take_share() else { continue };
             spacing.note_share(share);
-            own.note_share(share);
             if let Some(other) = lock(&self.packing).report(thread, share) {
                 return Ok(other);
             }

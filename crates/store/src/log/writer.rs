@@ -518,7 +518,7 @@ impl Log {
 
     pub fn step<Q: Queue>(&mut self, now: Time, io: &mut Io<Q>, lease: &mut Lease<Q::Device>) {
         (self.wake_at, self.is_starved) = (None, false);
-        if self.writes.is_empty() && !baton_proto::trial::HOLD.get() && self.is_due(now) {
+        if self.writes.is_empty() && self.is_due(now) {
             self.due_since.get_or_insert(now);
             self.begin_commit(now, io, lease);
         }
