@@ -1,6 +1,6 @@
 # The cold log adopts segments, on block devices
 
-**Status:** current. It adds to [the cold log](cold-log.md), and explains why [the long log](long-log.md) failed.
+**Status:** current. It adds to [the cold log](cold-log.md), and explains why [the long log](long-log.md) failed. Folders now adopt too [while the CPU is the limit](adopting-under-load.md).
 
 ## Problem
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Current. It replaces the rule for spinning in [few, full threads](few-full-threads.md).
+Current. It replaces the rule for spinning in [few, full threads](few-full-threads.md). An agent [does not spin for a busy shard](adopting-under-load.md).
 
 ## Problem
 

@@ -32,6 +32,8 @@ const PAUSE_IN_SPINS: u32 = 16;
 pub enum Awaited {
     /// A message from another member, or a drive.
     Member,
+    /// An answer from a shard that has more to do than it can. Asking again sooner would only queue there.
+    BusyMember,
     /// A request from a client that has been given all of its answers. One that was waiting for them
     /// asks again much sooner than a member answers.
     Client,
@@ -107,6 +109,7 @@ impl History {
     fn short_wait(&self, awaited: Awaited) -> Duration {
         match awaited {
             Awaited::Member => self.spin_max,
+            Awaited::BusyMember => Duration::ZERO,
             Awaited::Client => self.spin_max / 3,
         }
     }
@@ -143,7 +146,7 @@ impl History {
 
 #[cfg(test)]
 mod tests {
-    use super::Awaited::{Client, Member};
+    use super::Awaited::{BusyMember, Client, Member};
     use super::*;
 
     /// The share of its waiting that a thread spins, if it has these waits over and over.
@@ -192,6 +195,11 @@ mod tests {
     #[test]
     fn a_thread_that_serves_many_sleeps_however_short_its_waits() {
         assert_eq!(share_spun(SPIN_US, SOURCES + 1, &ONE_BY_ONE), 0.0);
+    }
+
+    #[test]
+    fn a_client_of_a_busy_shard_is_slept_for() {
+        assert_eq!(share_spun(SPIN_US, 2, &[(350, BusyMember), (80, Client)]), 0.0);
     }
 
     #[test]

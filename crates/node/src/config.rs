@@ -77,7 +77,7 @@ pub struct Config {
     /// Folders take all of `capacity` from their file systems, and are then used as block devices are.
     ///
     /// In memory at the peak it saved a seventh of the nodes' CPU, and a fifth of the write p99. It is off
-    /// since it needs `capacity`, writes all of that once, and adopts segments, which has been far slower on
+    /// since it needs `capacity`, writes all of that once, and always adopts segments, which has been far slower on
     /// a virtual disk that several nodes share. Turn it on where each folder has a drive of its own
     /// (journal/preallocated-folders.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -18,10 +18,15 @@ impl CpuClock {
     /// that one figure is wrong, which is too few for a verdict.
     pub fn running(&mut self, now: Time) -> f32 {
         if now - self.read_at >= HICCUP {
-            let ran = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+            let ran = thread_time();
             let running = ran.saturating_sub(self.ran).div_duration_f32(now - self.read_at);
             *self = Self { read_at: now, ran, running };
         }
         self.running
     }
+}
+
+/// How long this thread has run. It takes a system call.
+pub fn thread_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }

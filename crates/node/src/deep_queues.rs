@@ -2,6 +2,8 @@
 //!
 //! QEMU keeps at most 16 in flight on a disk. One that is near that gets its depth divided by the
 //! latency, and the rest queues in its guest. So every wait on its way costs it throughput.
+//!
+//! On a shard that is short of CPU, what such a disk gains its neighbours lose. So there only a burst counts.
 
 use std::time::Duration;
 
@@ -12,12 +14,17 @@ use baton_proto::{Message, Time, VolumeId};
 const DEEP: u64 = 6;
 /// Such a disk shows itself again within this.
 const MEMORY: Duration = Duration::from_millis(10);
+/// The longest burst. As much time without one earns the next.
+const BURST_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct DeepQueues {
     seen_until: Time,
     /// The latest requests: their turn, their volume, and how many came in a row.
     run: Option<(Time, VolumeId, u64)>,
+    /// The time for which deep queues have kept others waiting, less that for which they have not.
+    excess: Duration,
+    turned_at: Time,
 }
 
 impl DeepQueues {
@@ -40,8 +47,16 @@ impl DeepQueues {
         }
     }
 
+    pub fn note_turn(&mut self, now: Time, do_others_wait: bool) {
+        let span = now - std::mem::replace(&mut self.turned_at, now);
+        self.excess = match do_others_wait && now < self.seen_until {
+            true => (self.excess + span.min(MEMORY)).min(2 * BURST_MAX),
+            false => self.excess.saturating_sub(span),
+        };
+    }
+
     pub fn has_any(&self, now: Time) -> bool {
-        now < self.seen_until
+        now < self.seen_until && self.excess < BURST_MAX
     }
 }
 
@@ -89,5 +104,21 @@ mod tests {
         assert!(!queues.has_any(now));
         queues.note(now, &append(100 + DEEP, 100));
         assert!(queues.has_any(now) && !queues.has_any(now + MEMORY));
+    }
+
+    #[test]
+    fn a_disk_that_keeps_others_waiting_counts_only_for_a_burst() {
+        let (mut queues, mut now) = (DeepQueues::default(), Time(0));
+        let mut counts_after = |span: Duration, do_others_wait| {
+            for _ in 0..span.as_millis() {
+                now = now + Duration::from_millis(1);
+                queues.note(now, &append(DEEP, 0));
+                queues.note_turn(now, do_others_wait);
+            }
+            queues.has_any(now)
+        };
+        assert!(counts_after(5 * BURST_MAX, false) && counts_after(BURST_MAX / 2, true));
+        assert!(!counts_after(5 * BURST_MAX, true));
+        assert!(counts_after(2 * BURST_MAX, false));
     }
 }

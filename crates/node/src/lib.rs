@@ -7,6 +7,7 @@
 mod affinity;
 mod approval;
 mod bookmark;
+mod bottleneck;
 mod catalog_marks;
 mod config;
 mod cpu_clock;

@@ -551,7 +551,9 @@ impl Device {
                 self.write(pages(*offset, buffer), *durable);
             }
             Operation::Allocate { .. } if fails => return failure(),
-            Operation::Allocate { offset, bytes } => self.take_room(numbers(*offset, *bytes))?,
+            Operation::Allocate { offset, bytes, .. } => {
+                self.take_room(numbers(*offset, *bytes))?
+            }
             // As on Linux, a later flush that succeeds says nothing of what this one dropped.
             Operation::Flush if fails => {
                 self.failed_flushes += 1;

@@ -53,6 +53,8 @@ pub struct Server {
     metrics: Metrics,
     monitor: Monitor,
     census_at: Time,
+    /// Whether the latest answer came with a share, which only shards that are short of CPU set.
+    are_shards_busy: bool,
     version: ClusterVersion,
     successor: Successor,
     orders: Orders,
@@ -143,6 +145,7 @@ impl Server {
             metrics,
             monitor,
             census_at,
+            are_shards_busy: false,
             version: version.clone(),
             successor,
             orders,
@@ -186,6 +189,9 @@ impl Server {
         while let Some(event) = self.endpoint.poll_event() {
             match event {
                 baton_net::Event::Message(shard @ Party::Shard(_), message) => {
+                    if let Message::Reply(reply) = &message {
+                        self.are_shards_busy = reply.share.0.is_some();
+                    }
                     self.agent.handle_message(now, shard, message)
                 }
                 event => self.handle_network(now, event),
@@ -289,8 +295,11 @@ impl Server {
         };
         let deadline = deadline.min(self.frontend.poll_timeout()).min(self.libvirt.poll_timeout());
         let deadline = self.leaving.as_ref().map_or(deadline, |it| deadline.min(it.poll_timeout()));
-        let is_idle = self.agent.stats().window_bytes == 0;
-        let awaited = if is_idle { Awaited::Client } else { Awaited::Member };
+        let awaited = match self.agent.stats().window_bytes {
+            0 => Awaited::Client,
+            _ if self.are_shards_busy => Awaited::BusyMember,
+            _ => Awaited::Member,
+        };
         // After a pause, news of clients that have gone must come before their input is read.
         self.poll.wait(&mut self.events, deadline, awaited)?;
         baton_proto::prefetch(self);

@@ -21,6 +21,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use rustix::event::{EventfdFlags, eventfd};
 
+pub use self::packing::PACKED;
 use self::packing::{Load, Packing};
 use self::spacing::Spacing;
 use crate::Error;

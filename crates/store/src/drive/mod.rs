@@ -94,7 +94,9 @@ pub enum Operation {
     /// Makes durable every write to the device that had finished before this began.
     Flush,
     /// Takes room on a thin device, so that no write there fails for want of it. Contents stay.
-    Allocate { offset: u64, bytes: u64 },
+    ///
+    /// With `zeros`, what has never been written is written now. So it must have ended before the room is used.
+    Allocate { offset: u64, bytes: u64, zeros: bool },
     /// Gives the room back. Its contents are then anything at all.
     Discard { offset: u64, bytes: u64 },
 }
@@ -110,7 +112,7 @@ impl Operation {
         match *self {
             Self::Read { offset, ref buffer } => offset..offset + buffer.len() as u64,
             Self::Write { offset, ref buffer, .. } => offset..offset + buffer.len() as u64,
-            Self::Allocate { offset, bytes } | Self::Discard { offset, bytes } => {
+            Self::Allocate { offset, bytes, .. } | Self::Discard { offset, bytes } => {
                 offset..offset + bytes
             }
             Self::Flush => 0..0,

@@ -1132,6 +1132,7 @@ impl<Q: Queue> Engine<Q> {
             cushion_slabs: self.limits.cushion_slabs(self.log_length(), self.cold.adopted()),
             stuck_slabs: self.stuck_segments,
             cold_slabs: self.cold.count(),
+            is_adopting: self.cold.adopted() > 0,
             is_root_stale: self.log.is_root_stale(&self.lease),
             unusable_drives: self.io.unusable_drives(),
             ..least_demand(&self.index, self.image_size, self.lease.geometry())

@@ -144,6 +144,8 @@ pub struct Demand {
     /// Those of its slabs that are the cold log's. They count as free space, but it takes commits to
     /// empty them. So up to a floor's worth of slabs that are truly free is kept for those.
     pub cold_slabs: u64,
+    /// Its log leaves its slabs to the cold log, and so goes on in fresh ones.
+    pub is_adopting: bool,
     /// Some drive lacks its latest root, so it may need the copy on a drive that is otherwise empty.
     pub is_root_stale: bool,
     /// The drives that it can't use, whatever they do for other shards, by their numbers.
@@ -218,7 +220,9 @@ pub struct Provision {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Errand {
     Back,
-    /// The same, on a device that has refused room.
+    /// The same, with zeros, so that no commit is the first write there.
+    Zero,
+    /// Backs a slab on a device that has refused room.
     Retry,
     Discard,
     /// Discards this many slabs of a thick device, which stay ours.
@@ -234,7 +238,8 @@ impl Provision {
         let bytes = geometry.slab_bytes();
         let offset = u64::from(self.slab.number) * bytes;
         match self.errand {
-            Errand::Back | Errand::Retry => Operation::Allocate { offset, bytes },
+            Errand::Back | Errand::Retry => Operation::Allocate { offset, bytes, zeros: false },
+            Errand::Zero => Operation::Allocate { offset, bytes, zeros: true },
             Errand::Discard => Operation::Discard { offset, bytes },
             Errand::Trim(slabs) => Operation::Discard { offset, bytes: u64::from(slabs) * bytes },
         }
@@ -855,10 +860,13 @@ impl<D: Device> Ledger<D> {
             }
         }
         needy.sort_by_key(|&(half, free, it)| (half != halves[0].0, free, self.turns.place(it)));
+        let is_adopting = is_running && self.sum(|it| it.demand.is_adopting.into()) > 0;
         for (half, _, number) in needy {
             let drive = self.drives.get_mut(&number)?;
             if let Some(number) = drive.allocator.begin_backing(half) {
-                return Some(Provision { slab: drive.slab(number), errand: Errand::Back });
+                let errand =
+                    if is_adopting && half == Half::Logs { Errand::Zero } else { Errand::Back };
+                return Some(Provision { slab: drive.slab(number), errand });
             }
         }
         // One drive may be unable to back its part.
@@ -925,10 +933,12 @@ impl<D: Device> Ledger<D> {
             // It must not meet new data, so its slab stays out of use.
             Errand::Discard if result == Err(ErrorKind::TimedOut) => return,
             Errand::Discard => return drive.allocator.finish_discard(slab.number),
-            _ if result == Err(ErrorKind::TimedOut) && drive.allocator.is_preallocated() => {
+            _ if result == Err(ErrorKind::TimedOut)
+                && (errand == Errand::Zero || drive.allocator.is_preallocated()) =>
+            {
                 return drive.allocator.abandon_backing(slab.number);
             }
-            Errand::Back | Errand::Retry => {}
+            Errand::Back | Errand::Zero | Errand::Retry => {}
         }
         drive.allocator.finish_backing(slab.number, result.is_ok());
         let (failures, _) = std::mem::take(&mut drive.failed_allocations);

@@ -1,9 +1,13 @@
 //! Scattered survivors, which go to the cold log and not home.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use baton_core::store::Incomplete;
 use baton_core::store::prelude::*;
 use baton_proto::Blocks;
 use baton_proto::peer::Space;
+use baton_store::drive::Operation;
 use baton_store::{Config, DriveState};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
@@ -95,6 +99,66 @@ fn on_a_block_device_the_cold_log_adopts_segments_and_copies_far_fewer_blocks() 
 }
 
 #[test]
+fn a_folder_adopts_segments_only_while_its_shard_is_bound_by_its_cpu() {
+    let mut it = Scattered::new(1, 1 << 30);
+    for is_cpu_bound in [false, true, false] {
+        it.rig.store.set_cpu_bound(is_cpu_bound);
+        let before = it.rig.store.stats().adopted_segments;
+        it.overwrite(BLOCKS);
+        assert_eq!(it.rig.store.stats().adopted_segments > before, is_cpu_bound);
+    }
+    assert_eq!(it.refused(), 0);
+}
+
+#[test]
+fn a_folder_keeps_every_block_as_adoption_comes_and_goes_among_power_cuts() {
+    for seed in 0..4 {
+        let (mut it, mut dice) =
+            (Scattered::new(1 + seed % 2, 1 << 30), Pcg64::seed_from_u64(seed));
+        for _ in 0..24 {
+            it.rig.store.set_cpu_bound(dice.random_bool(0.6));
+            it.overwrite(dice.random_range(1..BLOCKS / 4));
+            it.rig.recount();
+            assert!(it.rig.drive().used_bytes() < 3 * DATA_BYTES + 16 * MIB);
+            if dice.random_bool(0.2) {
+                it.rig = it.rig.lose_power();
+                assert_eq!(it.refused(), 0);
+            }
+        }
+        it.rig.rest(30);
+        assert!(it.rig.drive().used_bytes() < DATA_BYTES + 12 * MIB, "an idle store gives it back");
+        assert_eq!(it.refused(), 0);
+    }
+}
+
+#[test]
+fn slabs_get_zeros_only_for_adoption_and_one_whose_zeros_hang_is_never_written() {
+    let (mut it, hung) = (Scattered::new(2, 1 << 30), Rc::new(Cell::new(None)));
+    let first = hung.clone();
+    it.rig.drive().holds = Some(Box::new(move |operation| {
+        let &Operation::Allocate { offset, zeros: true, .. } = operation else { return false };
+        first.set(first.get().or(Some(offset)));
+        first.get() == Some(offset)
+    }));
+    it.overwrite(BLOCKS);
+    assert_eq!(hung.get(), None);
+    it.rig.store.set_cpu_bound(true);
+    for _ in 0..4 * BLOCKS {
+        it.overwrite(u32::from(hung.get().is_none()));
+    }
+    let hung = hung.get().expect("a slab is given zeros");
+    it.rig.rest(15);
+    it.rig.drive().holds = None;
+    it.rig.drive().history = Some(Vec::new());
+    it.rig.rest(5);
+    it.overwrite(4 * BLOCKS);
+    let written = it.rig.drive().history.take().unwrap();
+    assert!(written.iter().any(|(block, _)| block * 4096 > hung), "the log has gone beyond it");
+    assert!(written.iter().all(|(block, _)| block * 4096 != hung));
+    assert_eq!(it.refused(), 0);
+}
+
+#[test]
 fn a_restart_takes_writes_at_once_though_it_finds_the_adopted_segments_in_its_log() {
     let mut it = Scattered::on(1, true, 1 << 30);
     for _ in 0..8 {
@@ -171,20 +235,26 @@ fn cold_blocks_on_a_drive_that_returns_old_are_known_to_be_lost_without_a_read()
 
 #[test]
 fn a_store_that_fills_up_faster_than_its_cold_log_empties_still_commits_and_can_be_trimmed() {
-    fill_up_quickly(false);
+    fill_up_quickly(false, false);
 }
 
 #[test]
 fn a_store_that_fills_up_faster_than_its_adopted_segments_empty_does_too() {
-    fill_up_quickly(true);
+    fill_up_quickly(true, false);
 }
 
-fn fill_up_quickly(is_block_device: bool) {
+#[test]
+fn a_folder_that_fills_up_while_it_adopts_segments_does_too() {
+    fill_up_quickly(false, true);
+}
+
+fn fill_up_quickly(is_block_device: bool, is_cpu_bound: bool) {
     // Each write's blocks, the writes in a turn, and the room that is left on the drive.
     for (count, burst, left_mib) in
         [(64, 16, 24), (64, 2, 24), (1, 64, 24), (1, 16, 0), (1, 256, 24), (64, 1, 0), (1, 64, 2)]
     {
         let mut it = Scattered::on(1, is_block_device, 1 << 30);
+        it.rig.store.set_cpu_bound(is_cpu_bound);
         it.overwrite(3 * BLOCKS);
         let rig = &mut it.rig;
         let size_bytes = rig.drive().used_bytes() + left_mib * MIB;

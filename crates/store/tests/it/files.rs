@@ -210,7 +210,7 @@ fn overwrite_when_full(btrfs: &Btrfs) {
         let buffer = Buffer::zeroed(1 << 20).into();
         device.run(&mut Operation::Write { offset: mib << 20, buffer, durable: true })
     };
-    device.run(&mut Operation::Allocate { offset: 0, bytes: 4 << 20 }).unwrap();
+    device.run(&mut Operation::Allocate { offset: 0, bytes: 4 << 20, zeros: false }).unwrap();
     (0..4).try_for_each(write).unwrap();
     let mut filler = std::fs::File::create(btrfs.0.path().join("filler")).unwrap();
     for bytes in [1 << 20, 4096, 4096] {

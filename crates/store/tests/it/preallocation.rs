@@ -85,14 +85,22 @@ fn a_slab_whose_allocation_hangs_is_not_taken_again() {
 
 #[test]
 fn a_real_folder_writes_zeros_to_its_holes_alone() {
+    [true, false].into_iter().for_each(write_zeros_around_data);
+}
+
+fn write_zeros_around_data(is_preallocated: bool) {
     let folder = tempfile::tempdir().unwrap();
     let (device, offset) = (FileDevice::open(folder.path()).unwrap(), 8 * MIB);
-    device.preallocate();
+    if is_preallocated {
+        device.preallocate();
+    }
     let mut buffer = Buffer::zeroed(4096);
     buffer.fill(7);
     let at = offset + MIB + 4096;
     device.run(&mut Operation::Write { offset: at, buffer: buffer.into(), durable: true }).unwrap();
-    device.run(&mut Operation::Allocate { offset, bytes: 2 * MIB }).unwrap();
+    device
+        .run(&mut Operation::Allocate { offset, bytes: 2 * MIB, zeros: !is_preallocated })
+        .unwrap();
 
     let mut read = Operation::Read { offset: at, buffer: Buffer::zeroed(4096) };
     device.run(&mut read).unwrap();

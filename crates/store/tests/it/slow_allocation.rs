@@ -20,8 +20,13 @@ const TURNS: u32 = 10_000;
 /// Offers a scattered overwrite in each turn, and now and then a write that needs a new home. That fills
 /// a slab of the log in 64 turns. Allocations end only in the turns that `may_allocate`.
 fn takes_nearly_all_writes(may_allocate: impl Fn(u32) -> bool) {
+    [false, true].into_iter().for_each(|is_cpu_bound| offer_writes(&may_allocate, is_cpu_bound));
+}
+
+fn offer_writes(may_allocate: impl Fn(u32) -> bool, is_cpu_bound: bool) {
     let config = Config { log_bytes: 32 << 20, cold_log_bytes: 1 << 30, ..Config::tiny() };
     let mut rig = Rig::open(vec![MemoryDisk::new(1)], config).unwrap();
+    rig.store.set_cpu_bound(is_cpu_bound);
     rig.create(VOLUME);
     for first in (0..BLOCKS).step_by(64) {
         rig.commit(VOLUME, Blocks { first, count: 64 }, 1 + u64::from(first));
