@@ -126,6 +126,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Full rebuilds](full-rebuilds.md): what they get of the spare bandwidth, and what guests pay.
 - [Ten times the volumes, and a year](ten-times-the-volumes.md): what grows with the fleet, and with time.
 - [Small rebuilds](small-rebuilds.md): copies share a slot by their size.
+- [Headroom](headroom.md): targets leave a shard within seconds, by its delay.
 - [Spreading load](spreading-load.md): busy volumes move, by steps that can only even things out.
 - [The account of room](room.md): each node reserves room for its copies, and keeps the rest for guests.
 - [Reserve, then rejoin](reserve-then-rejoin.md): why a replica that is behind reserves nothing, and takes back what it frees.

@@ -1,6 +1,6 @@
 # Spreading load
 
-**Status:** current. It replaces the balancer of targets in [placement](placement.md).
+**Status:** current. It replaces the balancer of targets in [placement](placement.md). [Headroom](headroom.md) adds quick transfers, bytes and unequal nodes.
 
 ## Problem
 
