@@ -43,7 +43,7 @@ Means in µs, from stamps on every message. The first three rows are before the 
 | Of those, from the p98 to the p99.8 | 1,446 | 1,243 | 437 | 2,297 | 1,176 | 3,339 | 231 | 10,168 | |
 | A disk in a burst, in `peak-bursts.toml` | 163 | 234 | 104 | 334 | 136 | 158 | 73 | 1,202 | |
 
-Load stretches every stage on a shard by three or four times, and the two with a commit by more. The shards work for 0.6 to 0.85 of their time, and io_uring's worker needs the same core.
+Load stretches every stage on a shard by about three times, and the two with a commit by more. The shards work for 0.6 to 0.85 of their time, and io_uring's worker needs the same core.
 So there is no one wait to remove. A write queues behind other requests' work, in each of four turns.
 
 ## Options
@@ -144,7 +144,7 @@ These shards were so full that the gap hardly mattered. On quicker cores each 10
 
 **Half of 0.3.0's latency, a tenth of the bursts' p99, and 10 ms at twice the load are all missed.**
 
-- With no gaps at all and adoption, the peak's p50 is two thirds of what it is with 0.3.0's gaps. Half needs a third of the work gone, and no part of it is now over a fifth.
+- With no gaps at all and adoption, the peak's p50 is two thirds of what it is with 0.3.0's gaps. Half needs a third of the work gone, and the largest part left on a node, its sockets, is about a fifth.
 - One write in a hundred has 256 KiB, and takes [1.15 ms](the-drains-p99.md) on idle shards. Half of 0.3.0's p99 is 1.5.
 - A bursting disk needs a mean of 1 ms, and had 1.37. It asks about a third of a core of its target, on top of the two thirds that the peak takes. Only moving other volumes away would make that room.
 - At twice the load, shards work for 0.88 of their time, and their workers take the rest.
