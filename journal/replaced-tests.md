@@ -1569,5 +1569,5 @@ Model-reviewed: as strict. The first failing seed must still fail by the planted
 ## Sizes in sectors
 
 `a_malformed_request_gets_400` tried a size of 512 bytes, which is now valid. It tries 511, and 1 GiB and 256.
-`an_image_of_any_format_and_size_is_imported_exactly…` expected zeros up to the next 4 KiB. It now expects the image's exact length. Neither is a fault test.
+`an_image_of_any_format_and_size_is_imported_exactly…` expected zeros up to the next 4 KiB. It now expects the image's exact length, and so does `an_image_comes_back_as_it_went_in`. None is a fault test.
 Model-reviewed: as strict for the new rule.

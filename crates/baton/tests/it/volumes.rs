@@ -188,7 +188,7 @@ fn an_image_comes_back_as_it_went_in() {
     for (from, to) in [("raw", "qcow2"), ("qcow2", "raw")] {
         cluster.baton(&format!("volume import {from} {dir}/in.{from} --host h1")).ok();
         let volume = cluster.api.volume(from);
-        assert_eq!((volume.size_bytes, volume.attachment), (2 * GIB + 4096, None));
+        assert_eq!((volume.size_bytes, volume.attachment), (2 * GIB + 512, None));
         assert!(volume.used_bytes < 8 * MIB, "the holes were filled");
         cluster.baton(&format!("volume export {from} {dir}/out.{to} --host h2")).ok();
         qemu_img(format!("compare -f raw -F {to} {dir}/in.raw {dir}/out.{to}"));
