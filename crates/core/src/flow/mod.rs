@@ -19,7 +19,6 @@ mod deferred_copies;
 mod estimate;
 mod limit;
 mod long_reads;
-mod patch_pace;
 mod path;
 mod queue;
 mod repairs;

@@ -130,11 +130,6 @@ impl Path {
         self.queue.ask(now, place, demand, grants)
     }
 
-    /// Whether the next turn is a patch's, and not one that repair is owed.
-    pub fn is_spare_patch_next(&self, now: Time) -> bool {
-        matches!(self.queue.next(now), Some((Class::Repair, Claim::Leftover(_))))
-    }
-
     pub fn may_call(&self, now: Time, slack: Duration) -> bool {
         self.next(now, slack).is_some()
     }

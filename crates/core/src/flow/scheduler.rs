@@ -9,9 +9,8 @@ use rustc_hash::FxHashMap;
 
 use super::budget::Memory;
 use super::credit::{FarEnd, PATIENCE_MIN, QUEUED};
-use super::patch_pace::PatchPace;
 use super::path::Path;
-use super::queue::{Class, Demand, LARGE_BYTES, Place, Ticket};
+use super::queue::{Demand, LARGE_BYTES, Place, Ticket};
 
 /// Names a path for as long as the shard runs, so that no write has to look one up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,10 +77,6 @@ pub struct Scheduler {
     slack: Duration,
     is_congested: bool,
     is_any_late: bool,
-    patch_pace: PatchPace,
-    /// Some path has a patch that waits for the pace.
-    has_paced: bool,
-    last_patched: PathId,
 }
 
 impl Scheduler {
@@ -96,25 +91,11 @@ impl Scheduler {
             slack: QUEUED,
             is_congested: false,
             is_any_late: false,
-            patch_pace: PatchPace::default(),
-            has_paced: false,
-            last_patched: PathId::OWN_DRIVE,
         }
     }
 
     pub fn set_time(&mut self, now: Time) {
         self.now = now;
-        if self.has_paced && self.patch_pace.allows(now) {
-            self.has_paced = false;
-            // Each in turn is the first.
-            let (peers, first) = (self.paths.len() as u32 - 1, self.last_patched.0);
-            (0..peers)
-                .for_each(|nth| self.free_credit(PathId(1 + (first + nth) % peers), |_, _| {}));
-        }
-    }
-
-    pub fn note_turn(&mut self, took: Duration) {
-        self.patch_pace.note_turn(took);
     }
 
     /// Called at each heartbeat, with what is known of the shard's own drives and of each peer.
@@ -125,7 +106,6 @@ impl Scheduler {
         own: FarEnd,
         peer: impl Fn(ShardId) -> Option<FarEnd>,
     ) {
-        self.patch_pace.tick(self.now);
         self.paths[0].set_far_end(self.now, own);
         self.is_any_late = !own.late.is_zero();
         for (&shard, id) in &self.ids {
@@ -149,7 +129,6 @@ impl Scheduler {
     /// The shard's drive has been given a read or a write, as a target's or a follower's.
     pub fn note_request(&mut self, bytes: usize) {
         self.small_requests += u32::from(bytes < LARGE_BYTES);
-        self.patch_pace.note_request(bytes);
     }
 
     pub fn path_to(&mut self, shard: ShardId) -> PathId {
@@ -210,11 +189,8 @@ impl Scheduler {
     /// How much the volume may send now, give or take a write. With `None` it waits to be called,
     /// as it must if the path is not `open`.
     pub fn ask(&mut self, sender: &mut Sender, demand: &Demand, is_open: bool) -> Option<usize> {
-        let is_paced = demand.class == Class::Repair && !self.patch_pace.allows(self.now);
-        self.has_paced |= is_paced;
-        let slack = (is_open && !is_paced).then_some(self.slack);
         let path = &mut self.paths[sender.path.0 as usize];
-        let may_send = path.ask(self.now, slack, &mut sender.place, demand);
+        let may_send = path.ask(self.now, is_open.then_some(self.slack), &mut sender.place, demand);
         may_send.then(|| match path.has_short_turns(self.now) {
             true => self.memory.turn_bytes(),
             false => APPEND_BYTES_MAX,
@@ -225,10 +201,6 @@ impl Scheduler {
     pub fn note_sent(&mut self, sender: &mut Sender, demand: &Demand, number: u64, bytes: usize) {
         let path = &mut self.paths[sender.path.0 as usize];
         path.note_sent(self.now, &mut sender.place, demand, (demand.volume, number), bytes);
-        if demand.class == Class::Repair {
-            self.patch_pace.note_patch(self.now, 0);
-            self.last_patched = sender.path;
-        }
     }
 
     pub fn may_call(&self, is_drive_open: bool) -> bool {
@@ -239,12 +211,7 @@ impl Scheduler {
     /// last, since what it admits has yet to go down the others.
     pub fn call(&mut self, is_drive_open: bool) -> Option<Call> {
         let mut call = |id: PathId| {
-            let path = &mut self.paths[id.0 as usize];
-            if !self.patch_pace.allows(self.now) && path.is_spare_patch_next(self.now) {
-                self.has_paced = true;
-                return None;
-            }
-            let (ticket, volume, turns) = path.call(self.now, self.slack)?;
+            let (ticket, volume, turns) = self.paths[id.0 as usize].call(self.now, self.slack)?;
             Some(Call { volume, path: id, ticket, turns })
         };
         while let Some(id) = self.ready.pop_front() {
@@ -280,7 +247,6 @@ impl Scheduler {
         is_catch_up: bool,
     ) {
         let key = (volume, extent.into());
-        self.patch_pace.note_patch(self.now, bytes);
         self.free_credit(id, |path, _| path.resize_patch(key, bytes, is_catch_up));
     }
 
