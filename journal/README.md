@@ -85,6 +85,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [One scheduler](scheduler.md): credit and one queue for every link and drive.
 - [Turns](turns.md): one rule for volumes that credit keeps waiting, and what is left of the others.
 - [Catching up under load](catching-up-under-load.md): why repair never ended near capacity.
+- [Pacing patches](pacing-patches.md): why a catch-up still raises the p99, and a pace that did not pay.
 - [Sharing a shard's CPU](cpu-shares.md): a window for greedy volumes, set by their shards.
 - [Connections](connections.md): one non-blocking endpoint for each thread.
 - [One io_uring](one-ring.md) for sockets and drives, which lost to mio.
@@ -467,5 +468,4 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [T173](bugs/T173-a-write-off-and-a-reboot-wait-for-each-other.md),
   [T200](bugs/T200-one-pause-slows-every-failover.md), [T201](bugs/T201-a-dead-node-is-dialled-for-ever.md),
   [T215](bugs/T215-a-lossy-follower-holds-writes.md), [T220](bugs/T220-a-long-shortage-of-cpu.md), [T260](bugs/T260-a-rack-lost-in-a-starved-and-lossy-fleet.md), [T261](bugs/T261-a-pause-that-nobody-remembers.md).
-  [T215](bugs/T215-a-lossy-follower-holds-writes.md), [T220](bugs/T220-a-long-shortage-of-cpu.md),
   [T230](bugs/T230-a-reboot-beside-a-node-with-one-drive-left.md).

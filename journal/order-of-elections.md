@@ -30,6 +30,29 @@ One binary in turns, on eight cores of a busy machine. The figures are for the s
 A volume that was used within 400 ms stands at once, and the others within 300 ms, the latest used first. A host's request moves its volume to the front.
 A target with no work reviews its followers at a later heartbeat.
 
+## Those that hosts wait for go first
+
+At the load of `peak-faults.toml` a silent rack still stalled requests for 69 to 75 ms, in five runs. Traces gave these times since the silence began:
+
+| ms | |
+| --- | --- |
+| 16 | The first request is relayed |
+| 38 | The target is dialled anew |
+| 55 | It is lost. About 370 volumes elect at once, and have new targets 4 to 10 ms later |
+| 63 to 75 | The oldest requests are answered |
+
+The first 55 ms are what lets a pause of 40 ms pass. In the rest, the survivors' turns took 2 to 4 ms, and an election and its first write need about eight. Most of those volumes had no request that had waited long.
+
+So a volume that a host has asked for stands within 15 ms, in the order in which their hosts began to wait, and the other busy ones after that.
+
+| One run each, in turns on one machine | Longest stall, ms |
+| --- | --- |
+| All busy volumes at once | 70 |
+| **In that order** | 65, 64, **75**. In the last, one of the 139 oldest requests took 10 ms longer than the rest; that was not traced |
+| And the redial at 34 ms, with a word to every peer before a woken shard reads anything | 64 |
+
+The last row's words came 5 ms sooner after a pause. It gained too little for a second mechanism, and was not kept. A killed rack stalled for 29 to 52 ms with the order, and for 27 to 44 without; its processes took 12 to 36 ms to end.
+
 ## What went wrong
 
 The delay first had a cap of 50 ms. Most volumes then stood at that one moment, and the longest request took 28 to 40 ms, against 22 to 28 for an earlier build with no delay.

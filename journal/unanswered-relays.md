@@ -2,7 +2,7 @@
 
 ## Status
 
-Current. It adds to [silence](silence.md). **The aim of 70 ms is missed:** a silent rack stalls for 76 to 85.
+Current. It adds to [silence](silence.md). With [the order of elections](order-of-elections.md#those-that-hosts-wait-for-go-first), a silent rack stalls for 64 to 75 ms. **The aim of 70 is met in most runs, and not in all.**
 
 ## Problem
 

@@ -16,7 +16,7 @@ Changes to the store and to silences altered what the seeds do, and seed 0 of th
 | With the fix of [T220](T220-a-long-shortage-of-cpu.md): 6.9, 7.5, 8.0, 9.3, 8.9, 7.9, 7.1, 7.8 | 7.9 |
 | Its seeds 8 to 15: 7.5, 7.0, 7.6, 8.2, 7.4, 9.3, 9.9, 5.7 | 7.8 |
 
-These means are alike, so it was no regression.
+These means are alike, and show no regression.
 
 ## Cause
 
