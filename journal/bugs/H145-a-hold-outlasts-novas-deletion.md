@@ -10,13 +10,9 @@ Nothing can say where the guest is. The calls are those of L75, one for one, in 
 
 ## Fix
 
-None is safe while libvirt is silent. The two histories of [T45](T45-a-restart-leaves-writes-held.md) give the same logs, and Nova makes the same deletion in both, since the source has no guest.
-A finish loses an acknowledged write in one, and an abort stops the only guest in the other. Each repeat of the deletion asks libvirt again. `baton migration finish` ends the wait.
+The two histories of [T45](T45-a-restart-leaves-writes-held.md) give the same logs, and Nova makes the same deletion in both, since the source has no guest.
+A finish loses an acknowledged write in one, and an abort stops the only guest in the other. We first concluded that no fix is safe. A reviewer found other evidence, in libvirt's log, and T45's hook passes that on.
 
 ## Tests
 
-`test_a_source_is_detached_though_its_libvirt_cannot_say_that_the_guest_has_left`, which is expected to fail.
-
-## What a reviewer found
-
-The event is not the only evidence. libvirt writes the reason for a shutdown to the domain's log, which outlasts both restarts. Only root reads that, so a `release` hook would have to pass it on. That fix has not been tried.
+`test_a_source_is_detached_though_its_libvirt_cannot_say_that_the_guest_has_left`.

@@ -1,6 +1,7 @@
 //! `baton host`
 
 use std::fs::File;
+use std::io;
 use std::path::PathBuf;
 
 use baton_api::Host;
@@ -73,6 +74,12 @@ enum Verb {
         #[arg(long = baton_host::vhost_user::DETACHED_FLAG)]
         is_detached: bool,
     },
+    /// For libvirt's hook: tell the agent if the domain on the input has just migrated
+    #[command(hide = true)]
+    NoteDeparture {
+        /// The log that libvirt keeps of it
+        log: PathBuf,
+    },
     #[command(flatten)]
     Process(role::Verb),
 }
@@ -98,6 +105,10 @@ impl Hosts {
                 baton_host::restart(&config).map_err(|error| Error::Role(error.into()))
             }
             Verb::Relay { is_detached } => Ok(baton_host::vhost_user::run_relay(is_detached)?),
+            Verb::NoteDeparture { log } => {
+                let xml = io::read_to_string(io::stdin())?;
+                baton_host::note_departure(&xml, &log).map_err(Error::file(&log))
+            }
             Verb::Process(verb) => verb.run(Role::Host),
         }
     }

@@ -40,6 +40,7 @@ pub use crate::config::{Config, ConfigError};
 pub use crate::handover::{
     ASK_FLAG, Inheritance, RestartError, TAKE_OVER_FLAG, answer_predecessor, restart,
 };
+pub use crate::libvirt::note_departure;
 use crate::server::Server;
 
 #[derive(Debug, thiserror::Error)]

@@ -18,6 +18,9 @@ use rustix::process::geteuid;
 /// What `sockaddr_un` has room for, less the longest name that we give a socket.
 const FOLDER_BYTES_MAX: usize = 107 - "/g18446744073709551615.01234567.sock".len();
 
+/// In the sockets' folder.
+pub const LINKS: &str = "devices";
+
 /// A file's device and inode.
 pub type FileId = (u64, u64);
 
@@ -107,7 +110,7 @@ impl Sockets {
 
     /// The folder for the links to the exports' block devices.
     pub fn links(&self) -> PathBuf {
-        self.folder.join("devices")
+        self.folder.join(LINKS)
     }
 
     /// The folder in which the CSI driver records which of KubeVirt's launchers has which generation.

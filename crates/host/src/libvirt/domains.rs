@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use std::path::Path;
+use std::path::PathBuf;
 
 use baton_proto::{Generation, Time};
 use serde::{Deserialize, Serialize};
@@ -309,15 +309,19 @@ fn is_active(xml: &str) -> bool {
     xml.split('>').next().is_some_and(|root| root.contains(" id="))
 }
 
-/// Those of the sockets, devices and files behind a domain's disks.
+fn generations(xml: &str, sockets: &Sockets) -> Option<BTreeSet<Generation>> {
+    Some(disk_paths(xml)?.iter().filter_map(|it| sockets.generation_at(it)).collect())
+}
+
+/// The sockets, devices and files behind a domain's disks.
 ///
 /// `<metadata>` is other programs' XML, which libvirt passes on though it may not parse, or may have a
 /// `<disk>` of its own. It comes before libvirt's `<devices>`, so only the last of those is read.
-fn generations(xml: &str, sockets: &Sockets) -> Option<BTreeSet<Generation>> {
+pub fn disk_paths(xml: &str) -> Option<Vec<PathBuf>> {
     let devices = xml[xml.rfind("<devices>")?..].split_inclusive("</devices>").next()?;
     let devices = roxmltree::Document::parse(devices).ok()?;
     let disks = devices.descendants().filter(|it| it.has_tag_name("disk"));
     let parts = disks.flat_map(|it| it.descendants());
     let paths = parts.flat_map(|it| ["socket", "path", "dev", "file"].map(|key| it.attribute(key)));
-    Some(paths.flatten().filter_map(|it| sockets.generation_at(Path::new(it))).collect())
+    Some(paths.flatten().map(PathBuf::from).collect())
 }

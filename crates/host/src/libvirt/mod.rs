@@ -6,6 +6,7 @@
 //! writes held.
 
 mod address;
+mod departures;
 mod domains;
 mod launchers;
 mod rpc;
@@ -25,6 +26,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize};
 
 pub use self::address::{Address, addresses};
+use self::departures::Departures;
+pub use self::departures::note_departure;
 pub use self::domains::Subscription;
 use self::domains::{Disks, Sighting};
 use self::launchers::Launchers;
@@ -53,6 +56,7 @@ pub struct Libvirt<Asker> {
     watcher: Watcher<Asker>,
     launchers: Option<Launchers<Asker>>,
     reports: Receiver<Report<Asker>>,
+    departures: Departures,
     /// Who is to be told of post-copy, and when.
     draining: VecDeque<(Time, Asker)>,
     failed: BTreeSet<Generation>,
@@ -91,11 +95,13 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
     ) -> io::Result<Self> {
         let (outbox, reports) = Outbox::new(wake);
         let launchers = kubelet.map(|it| Launchers::start(it, sockets.clone(), outbox.clone()));
+        let departures = Departures::open(sockets.clone())?;
         let daemon = Daemon::Machine { addresses, sockets, is_connected };
         Ok(Self {
             launchers: launchers.transpose()?,
             watcher: Watcher::start(daemon, inherited, move |report| outbox.send([report]))?,
             reports,
+            departures,
             draining: VecDeque::new(),
             failed: BTreeSet::new(),
             pause: Pause::None,
@@ -174,6 +180,10 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
                     continue;
                 }
                 Report::Answer(asker, generation, sighting) => (asker, generation, sighting),
+            };
+            let sighting = match (sighting, self.departures.migrated_at(generation)) {
+                (Sighting::None, Some(at)) => Sighting::Migrated(at),
+                _ => sighting,
             };
             let whereabouts = match sighting {
                 Sighting::PostCopy => {

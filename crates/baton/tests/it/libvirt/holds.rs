@@ -6,8 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use baton_api::{Attachment, Migration, MigrationState, socket_of};
-use baton_known_bug::known_bug;
+use baton_api::{Attachment, FrontEnd, Migration, MigrationState, socket_of};
 use baton_nbd_client::Client;
 
 use super::mishaps::{Relay, privileged, state};
@@ -136,11 +135,10 @@ fn the_end_of_a_guest_that_never_left_finishes_no_migration() {
     assert_eq!(scene.cluster.api.volume("plugged").owner.as_deref(), Some("h1"));
 }
 
-/// To the agent, it is as if libvirt had restarted.
+/// T45. To the agent, it is as if libvirt had restarted.
 #[test]
 fn a_guest_writes_though_libvirt_forgot_it_while_its_agent_had_no_connection() {
-    known_bug!("T45" fails with "its writes are still held");
-    let (scene, h1, h2) = Scene::start();
+    let (scene, h1, h2) = Scene::on(Hypervisor::hooked, FrontEnd::Nbd);
     let folder = scene.runtime.path().join("libvirt");
     fs::create_dir(&folder).unwrap();
     let listener = UnixListener::bind(folder.join("libvirt-sock")).unwrap();
@@ -166,4 +164,20 @@ fn a_guest_writes_though_libvirt_forgot_it_while_its_agent_had_no_connection() {
         assert!(resumed.elapsed() < Duration::from_secs(10), "its writes are still held");
         migration(&scene, "move").state == MigrationState::Switched
     });
+}
+
+/// T45's other history. The agents never see libvirt, and have only its hook.
+#[test]
+fn the_hook_frees_no_stale_copy_when_a_guest_that_went_on_at_its_source_ends() {
+    let (scene, h1, h2) = Scene::on(Hypervisor::hooked, FrontEnd::Nbd);
+    let (relay, h2_afar) = Relay::before(&scene, &h2);
+    relay.drops_finish.store(true, Ordering::SeqCst);
+    let apart = |xml: String| xml.replace(&scene.console.0, &scene.guest.path("stale"));
+    assert_ne!(migrate(&scene, "move", [&h1, &h2_afar], "", apart).code, Some(0));
+    scene.console.wait_for_more_records();
+    h1.virsh(&format!("destroy {VM}")).ok();
+    assert!(state(&h2).starts_with("running"), "there is no stale copy");
+    // The source is asked anew each second.
+    thread::sleep(Duration::from_secs(3));
+    assert!(migration(&scene, "move").held);
 }
