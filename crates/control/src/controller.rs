@@ -227,7 +227,8 @@ impl Controller {
         );
         let migrations =
             Migrations::new(&catalog, &targets, &registrar, &numbers, &hosts, &exports, &disks);
-        let migration_holds = MigrationHolds::new(&catalog, &links, &targets, &migrations);
+        let migration_holds =
+            MigrationHolds::new(&catalog, &links, &targets, &versions, &migrations);
         let connections = Connections::new(
             &catalog,
             &targets,

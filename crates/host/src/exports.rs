@@ -44,6 +44,10 @@ pub struct Exports {
     untried: BTreeMap<Generation, Untried>,
     /// Those that were restored, and that no controller has sent since.
     unconfirmed: BTreeSet<Generation>,
+    /// Those that were restored. Their guests may have yet to connect again.
+    restored: BTreeSet<Generation>,
+    /// Those whose guests have ended while their writes were held.
+    ended: BTreeSet<Generation>,
     /// Who waits for each order's markers.
     marking: BTreeMap<u64, Caller>,
     last_order: u64,
@@ -62,6 +66,8 @@ impl Exports {
             waiting: Vec::new(),
             untried: BTreeMap::new(),
             unconfirmed: BTreeSet::new(),
+            restored: BTreeSet::new(),
+            ended: BTreeSet::new(),
             marking: BTreeMap::new(),
             last_order: 0,
             finishing: BTreeMap::new(),
@@ -79,7 +85,8 @@ impl Exports {
         let serve = |export| self.serve(baton_net::now(), export, agent, frontend).map(drop);
         saved.into_iter().try_for_each(serve).map_err(io::Error::other)?;
         agent.generations().for_each(|generation| self.present(generation, agent));
-        self.unconfirmed = agent.generations().collect();
+        self.restored = agent.generations().collect();
+        self.unconfirmed = self.restored.clone();
         self.take_in_news(frontend)
     }
 
@@ -142,6 +149,15 @@ impl Exports {
             }
             Command::Probe { shard, within_us } => {
                 Ok(Done::Reaches(agent.probe(now, shard, within_us)))
+            }
+            Command::CheckVacant { generation } => {
+                // A device is open whether or not it has a guest.
+                let is_unused = self.ended.contains(&generation)
+                    || !(frontend.is_open(generation) || self.restored.contains(&generation));
+                match is_unused && agent.is_held(generation) {
+                    true => Ok(Done::Ok),
+                    false => Err(CommandError::Failed("a guest may be using it".into())),
+                }
             }
             Command::Exports => Ok(Done::Generations(agent.generations().collect())),
             Command::HeldExports => {
@@ -283,6 +299,7 @@ impl Exports {
     pub fn note_ended(&mut self, generation: Generation, agent: &Agent, frontend: &mut Frontend) {
         if let Some(devices) = self.devices.as_mut().filter(|_| agent.is_held(generation)) {
             info!(%generation, "a guest has ended while its writes were held: renewing its devices");
+            self.ended.insert(generation);
             devices.renew(generation);
             frontend.hang_up_on_devices(generation);
         }
@@ -343,7 +360,9 @@ impl Exports {
     /// controllers are told of the export again.
     fn remove(&mut self, generation: Generation, agent: &mut Agent, frontend: &mut Frontend) {
         agent.unexport(generation);
-        self.unconfirmed.remove(&generation);
+        for set in [&mut self.unconfirmed, &mut self.restored, &mut self.ended] {
+            set.remove(&generation);
+        }
         frontend.close(generation);
         self.devices.iter_mut().for_each(|devices| devices.remove(generation));
         self.archive.note(generation, None);

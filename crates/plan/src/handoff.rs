@@ -4,7 +4,7 @@
 
 use baton_proto::{
     ClaimKey, ClaimLock, Generation, Grant, GrantLabel, HeldOffer, Outcome, Ownership, Record,
-    VolumeId,
+    Since, VolumeId,
 };
 
 /// What a call asks of a migration.
@@ -64,8 +64,9 @@ impl Handoff {
             return label.map_or(Record::Offer(self.to), |it| Record::LabelledOffer(it.into()));
         }
         let (grant, is_lead, disks) = (self.to, position == 0, disks.into());
-        let counts_writes = baton_proto::Since(true);
-        Record::HeldOffer(Box::new(HeldOffer { grant, is_lead, disks, label, counts_writes }))
+        let (counts_writes, hears_released) = (Since(true), Since(true));
+        let offer = HeldOffer { grant, is_lead, disks, label, counts_writes, hears_released };
+        Record::HeldOffer(Box::new(offer))
     }
 
     /// Moves the lead without the source's help.

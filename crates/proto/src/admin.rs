@@ -661,6 +661,8 @@ pub enum Command {
     AnswerQuestions(Vec<crate::relay::Question>),
     /// To the shard that asked. Since version 21.
     TakeAnswers(Vec<crate::relay::Answer>),
+    /// To a migration's destination. It fails if a guest may be using that export. Since version 21.
+    CheckVacant { generation: Generation },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

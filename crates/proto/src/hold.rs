@@ -10,8 +10,8 @@
 //!                 └────────────────────┴── Withdraw, or WithdrawAsOwner ──▶ aborted
 //! ```
 //!
-//! A source that a controller has released can't yield. If it wrote to no disk first, the destination's
-//! `LiftHold` does as well.
+//! A controller may release the source, and die before its switch. That source can still yield or withdraw,
+//! until its agent restarts. If it wrote to no disk first, the destination's `LiftHold` does as well.
 //!
 //! Every disk's log has the hold, and notes whether the source has written since. Only the lead's
 //! enforces it, since the others are claimed after that one. The rules are in [`Ownership`](crate::Ownership).
@@ -31,6 +31,9 @@ pub struct HeldOffer {
     /// Whether the hold is to have [`Hold::writes`].
     #[serde(default)]
     pub counts_writes: crate::Since<20, bool>,
+    /// As in [`Hold`].
+    #[serde(default)]
+    pub hears_released: crate::Since<21, bool>,
 }
 
 /// What a log has of a held offer, until that is claimed or withdrawn.
@@ -45,6 +48,8 @@ pub struct Hold {
     pub is_written: bool,
     /// How many have, if the offer asked for that.
     pub writes: crate::Since<20, Option<u64>>,
+    /// The source's word on the offer counts even once it has been released.
+    pub hears_released: crate::Since<21, bool>,
 }
 
 /// An owner's word on one offer. It counts only while both the session and the offer are current.

@@ -158,7 +158,12 @@ impl Ownership {
             return Outcome::SessionIs(holder.session);
         }
         if is_former {
-            return Outcome::Ended { next_sequence: holder.next_sequence };
+            let next_sequence = holder.next_sequence;
+            // No new session begins, so only this shuts out a late `Yield` of the old one's.
+            if self.source().is_some_and(|it| it.grant == grant) {
+                self.hold.0.iter_mut().for_each(|hold| hold.hears_released.0 = false);
+            }
+            return Outcome::Ended { next_sequence };
         }
         holder.session = Some(new);
         let next_sequence = holder.next_sequence;
@@ -193,7 +198,8 @@ impl Ownership {
         if outcome == Outcome::Applied {
             let (offer, disks) = (held.grant.generation, held.disks.clone());
             let writes = Since(held.counts_writes.0.then_some(0));
-            let hold = Hold { offer, disks, bars_claim: held.is_lead, is_written: false, writes };
+            let (bars_claim, hears_released) = (held.is_lead, held.hears_released);
+            let hold = Hold { offer, disks, bars_claim, is_written: false, writes, hears_released };
             self.hold.0 = Some(Box::new(hold));
         }
         outcome
@@ -210,8 +216,16 @@ impl Ownership {
             && self.hold().is_some_and(|hold| hold.bars_claim)
     }
 
+    /// Whose word on a held offer counts: the owner's, or that of the one that was released under it.
+    pub fn source(&self) -> Option<&Holder> {
+        self.owner.as_ref().or_else(|| {
+            let (hold, last) = (self.hold().filter(|it| it.hears_released.0)?, self.former.last()?);
+            hold.disks.iter().any(|it| it.1 == last.grant.generation).then_some(last)
+        })
+    }
+
     pub fn report_hold(&self, grant: Grant) -> HoldReport {
-        if self.owner.iter().chain(&self.offered).any(|holder| holder.grant == grant) {
+        if self.source().into_iter().chain(&self.offered).any(|holder| holder.grant == grant) {
             let (hold, is_abandoned) = (self.hold.0.clone(), Since(self.is_hold_abandoned()));
             return HoldReport::Current { highest: self.highest, hold, is_abandoned };
         }
@@ -240,7 +254,7 @@ impl Ownership {
         self.refuse_word(word).unwrap_or_else(|| self.withdraw(word.offer))
     }
 
-    /// A source that has been released can't yield. If it had not written, no copy of its guest is stale.
+    /// A source that has been released may be dead. If it had not written, no copy of its guest is stale.
     pub fn lift_abandoned_hold(&mut self, grant: Grant) -> Outcome {
         if !self.is_held(grant) {
             Outcome::NoOffer
@@ -346,7 +360,7 @@ impl Ownership {
     }
 
     fn refuse_word(&self, word: OwnerOnOffer) -> Option<Outcome> {
-        match self.owner.as_ref().filter(|owner| owner.grant == word.owner) {
+        match self.source().filter(|source| source.grant == word.owner) {
             None => Some(self.turn_away(word.owner)),
             Some(it) if it.session != Some(word.session) => Some(Outcome::SessionIs(it.session)),
             Some(_) if self.hold().is_none_or(|it| it.offer != word.offer) => {

@@ -76,6 +76,8 @@ impl Version {
     pub const PACKED_ROWS: Self = Self(21);
     /// The edge of a trim can be logged as a mask of zeroed sectors, which needs no room.
     pub const SECTOR_MASKS: Self = Self(21);
+    /// A destination can be asked whether it has a guest.
+    pub const VACANT_DESTINATIONS: Self = Self(21);
 }
 
 thread_local! {

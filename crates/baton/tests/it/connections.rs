@@ -484,7 +484,7 @@ fn a_silent_source_that_has_written_is_not_taken_to_have_let_go() {
         let cluster = TestCluster::start();
         let api = &cluster.api;
         let (source, exports) = Stay::first(api);
-        Stay::new(api, "second", "h2").connect("a");
+        let _guest = Client::connect(&Stay::new(api, "second", "h2").connect("a")).unwrap();
         assert!(!has_written || writes(&exports[1]));
         ["a", "b"].into_iter().for_each(|disk| source.disconnect(disk));
         cluster.process("h1").pause().unwrap();
@@ -503,6 +503,33 @@ fn a_silent_source_that_has_written_is_not_taken_to_have_let_go() {
         }
         source.disconnect("c");
         assert_eq!(owners(api)[0], "h2");
+    }
+}
+
+/// H143. A guest that was at the destination when its agent restarted may have yet to connect again.
+#[test]
+fn a_source_that_dies_before_its_guest_has_arrived_is_fenced_and_its_migration_aborted() {
+    for has_destination_restarted in [false, true] {
+        let cluster = TestCluster::start();
+        let api = &cluster.api;
+        let (source, exports) = Stay::first(api);
+        let destination = Stay::new(api, "second", "h2").connect("a");
+        let id = vm(api).migration.unwrap();
+        assert!(writes(&exports[1]));
+        ["a", "b"].into_iter().for_each(|disk| source.disconnect(disk));
+        cluster.process("h1").kill().unwrap();
+        if has_destination_restarted {
+            cluster.process("h2").kill().unwrap();
+            cluster.revive("h2");
+            assert_eq!(api.send("DELETE", &source.path("c"), "").status, 503);
+            continue;
+        }
+        source.disconnect("c");
+        let migration: Migration = api.get(&format!("migrations/{id}")).ok();
+        assert_eq!(migration.state, baton_api::MigrationState::Aborted);
+        cluster.revive("h1");
+        assert!(!writes(&exports[0]) && !writes(&destination));
+        assert!(writes(&Stay::new(api, "evacuated", "h2").connect("a")));
     }
 }
 

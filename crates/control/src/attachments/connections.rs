@@ -9,6 +9,7 @@
 //! | The VM's first on another host | A migration begins, of **all** of its disks. |
 //! | Any on the destination ends | The migration is aborted, unless it has switched, or the VM may have moved. |
 //! | The last on the source ends | The migration is finished, unless the destination may be stale. If it turns stale during the call, the migration is aborted, and the source stays fenced until its next connection. |
+//! | The last on a silent source that has written ends | The migration is aborted, if the destination has no guest. |
 //! | One on another host, while all others are closed | The disks move there at once. |
 //! | A volume's second device on a held destination, even after the first has ended | It is another attempt, so the migration is aborted and another begins. |
 //! | Any begins or ends after the switch | The migration is finished. |
@@ -180,7 +181,7 @@ impl Connections {
     }
 
     /// Completes what was left half-done of a migration, such as the end of its source's last connection.
-    /// A source that is fenced can't yield, so nothing else would lift the hold.
+    /// A source that is fenced may never yield, and then nothing else would lift the hold.
     pub async fn tend_migration(&self, id: &str) -> Result<()> {
         self.migrations.tend(id).await?;
         let migration: Migration = self.catalog.known("migration", id).await?;
@@ -551,9 +552,9 @@ mod tests {
         assert_destination_claims_alone(&rig);
     }
 
+    /// H260
     #[tokio::test(flavor = "multi_thread")]
     async fn a_destination_needs_no_controller_though_its_fenced_source_had_written() {
-        baton_known_bug::known_bug!("H260" fails with "neither host can write");
         let (rig, _) = migrating().await;
         end_source_until_its_fence(&rig).await;
         write_as_owner(&rig, VolumeId(1));

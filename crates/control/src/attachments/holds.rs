@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_api::{MigrationState, Problem};
 use baton_plan::handoff::Wish;
 use baton_proto::admin::{Command, Done, Whereabouts};
-use baton_proto::{HostId, Party};
+use baton_proto::{HostId, Party, Version};
 use futures_util::future::{join_all, try_join_all};
 
 use crate::attachments::exports::{generations, volumes_of};
@@ -15,12 +15,13 @@ use crate::attachments::migrations::{Migrations, release_source};
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Attachment, Exported, Migration};
 use crate::failure::{Failure, Result};
-use crate::members::{Links, Targets};
+use crate::members::{Links, Targets, Versions};
 use crate::part::part;
 use crate::problems::{NAMED_MAX, warning};
 
 /// It leaves the call time to say what it waited for.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
+const DESTINATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a source that has not let go has done since the offer.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,6 +35,7 @@ part! {
         catalog: Catalog,
         links: Arc<Links>,
         targets: Arc<Targets>,
+        versions: Arc<Versions>,
         migrations: Arc<Migrations>,
     }
 }
@@ -70,8 +72,20 @@ impl MigrationHolds {
         match self.whereabouts(migration).await {
             Some(Whereabouts::Left) => Ok(source),
             Some(_) => Err(Failure::GuestStayed(id, from)),
+            None if self.is_vacant(migration).await => Ok(source),
             None => Err(Failure::SourceSilent(id, from)),
         }
+    }
+
+    /// Whether the destination says that no guest has arrived, or that it has ended. That can be wrong
+    /// about a guest that has lost its connection, so it may lead to an abort, and never to a finish.
+    async fn is_vacant(&self, Migration { to, generation, .. }: &Migration) -> bool {
+        if self.versions.in_force() < Version::VACANT_DESTINATIONS {
+            return false;
+        }
+        let (to, generation) = (Party::Host(HostId::named(to)), *generation);
+        let answer = self.links.command_if_alive(to, Command::CheckVacant { generation });
+        tokio::time::timeout(DESTINATION_TIMEOUT, answer).await == Ok(Some(Ok(Done::Ok)))
     }
 
     /// Fences the source in every log while the destination is still held, and then checks again, since
@@ -87,6 +101,7 @@ impl MigrationHolds {
             (Some(Whereabouts::Stayed), _) | (_, Unyielded::Idle) => Ok(Wish::Abort),
             // It has just said that the guest has left, so an abort would most likely stop a good one.
             (Some(_), _) => Err(Failure::GuestStayed(migration.id.clone(), migration.from.clone())),
+            (None, _) if self.is_vacant(migration).await => Ok(Wish::Abort),
             (None, _) => Err(Failure::SourceSilent(migration.id.clone(), migration.from.clone())),
         }
     }

@@ -364,3 +364,12 @@ fn a_held_write_is_released_by_the_driver_though_the_switch_came_during_a_handov
     story.serve_all();
     assert!(story.is_acknowledged(write));
 }
+
+#[test]
+fn a_destination_needs_no_call_though_its_idle_source_is_dead() {
+    baton_known_bug::known_bug!("T120" fails with "its writes are still held");
+    let mut story = Story::held();
+    story.write(1, 0, 4 * KIB, 7);
+    story.serve_for_ms(10_000);
+    assert!(story.events.contains(&LIFTED), "its writes are still held");
+}

@@ -325,6 +325,7 @@ fn a_disk_that_was_plugged_in_later_is_one_of_the_vms() {
             disks,
             label: None,
             counts_writes: Since(true),
+            hears_released: Since(true),
         };
         story.commit(volume, &Record::HeldOffer(Box::new(offer)));
     }
@@ -350,16 +351,16 @@ fn a_disk_that_was_plugged_in_later_is_one_of_the_vms() {
     assert!(story.is_acknowledged(99));
 }
 
+/// Its guest may have gone on here after its copy had started.
 #[test]
-fn a_busy_guests_destination_needs_no_call_though_its_source_has_no_libvirt() {
-    baton_known_bug::known_bug!("T120" fails with "its writes are still held");
+fn a_busy_source_with_no_libvirt_never_yields() {
     let mut story = Story::busy_source();
     for _ in 0..100 {
         story.destination_waits();
         story.serve_all();
         story.wait_ms(100);
     }
-    assert!(!story.is_held(), "its writes are still held");
+    assert!(story.is_held());
 }
 
 #[test]
@@ -387,4 +388,48 @@ fn a_successor_yields_on_no_answer_that_its_predecessor_asked_for() {
     story.say(question, true);
     story.serve_all();
     assert!(!story.is_held());
+}
+
+/// H260. The controller has died after releasing these.
+#[test]
+fn a_source_that_has_been_released_from_any_of_its_disks_still_yields() {
+    for released in [&[1][..], &[2], &[1, 2]] {
+        for has_written in [false, true] {
+            let mut story = if has_written { Story::busy_source() } else { Story::source() };
+            released
+                .iter()
+                .for_each(|&it| _ = story.commit(it, &Record::Release(GRANT.generation)));
+            story.destination_waits();
+            story.serve_all();
+            if has_written {
+                assert!(story.is_held());
+                story.send_yield();
+                story.serve_all();
+            }
+            assert_eq!(story.claim_lead(), Outcome::Applied, "{released:?}, {has_written}");
+        }
+    }
+}
+
+#[test]
+fn a_source_whose_lead_is_released_withdraws_its_yield_before_it_writes_another_disk() {
+    let mut story = Story::busy_source();
+    story.commit(1, &Record::Release(GRANT.generation));
+    story.send_yield();
+    story.serve_all();
+    story.write(2, 0, 4 * KIB, 8);
+    story.serve_all();
+    assert_eq!(story.claim_lead(), Outcome::Fenced);
+}
+
+#[test]
+fn a_released_sources_yield_from_the_agents_last_run_is_refused() {
+    let mut story = Story::busy_source();
+    let session = story.ownership(1).owner.as_ref().unwrap().session.unwrap();
+    story.commit(1, &Record::Release(GRANT.generation));
+    story.restart();
+    story.serve_all();
+    let word = baton_proto::OwnerOnOffer { owner: GRANT, session, offer: DESTINATION.generation };
+    story.commit(1, &Record::Yield(word));
+    assert!(story.is_held());
 }

@@ -355,6 +355,7 @@ impl Story {
             disks,
             label: None,
             counts_writes: Since(true),
+            hears_released: Since(true),
         };
         self.commit(volume, &Record::HeldOffer(Box::new(offer)));
     }

@@ -11,8 +11,8 @@ use crate::replication::group::Group;
 /// A destination asks about its hold only while it has a write waiting.
 pub fn tell_source(cx: &mut Context, group: &Group, asker: Grant) {
     let ownership = &group.state(cx).ownership;
-    if let Some(owner) = ownership.owner.as_ref().filter(|_| ownership.is_held(asker)) {
-        let host = owner.grant.host;
+    if let Some(source) = ownership.source().filter(|_| ownership.is_held(asker)) {
+        let host = source.grant.host;
         tell(cx, group, host, &Answer::Awaited(asker.generation));
     }
 }
