@@ -1571,3 +1571,10 @@ Model-reviewed: as strict. The first failing seed must still fail by the planted
 `a_malformed_request_gets_400` tried a size of 512 bytes, which is now valid. It tries 511, and 1 GiB and 256.
 `an_image_of_any_format_and_size_is_imported_exactly…` expected zeros up to the next 4 KiB. It now expects the image's exact length, and so does `an_image_comes_back_as_it_went_in`. None is a fault test.
 Model-reviewed: as strict for the new rule.
+## Held writes
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_silent_source_that_has_written_is_not_taken_to_have_let_go` | Its destination has a client. With none, it asserted the 503 of H143, which another test now covers. | |
+| `a_busy_guests_destination_needs_no_call_though_its_source_has_no_libvirt` | It was expected to fail. As `a_busy_source_with_no_libvirt_never_yields` it asserts the wait, which is now a limit. | |
+| The marked tests of T45 and H145 | The first one's libvirt has the hook that the package installs. The second runs the hook's command. Their assertions are unchanged. | |
