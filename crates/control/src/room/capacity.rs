@@ -49,7 +49,7 @@ impl Room {
 
     async fn make_report(&self) -> Result<Capacity> {
         let (sizes, mut images, mut unmeasured_volumes) =
-            (self.reported_sizes(), HashMap::new(), 0);
+            (self.reported_sizes(|_| true), HashMap::new(), 0);
         let measure = |row: Volume| {
             let size_bytes = row.size_bytes();
             let (image, next) = (row.from_id.zip(row.from.map(|it| it.volume)), images.len());

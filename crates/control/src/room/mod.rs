@@ -34,6 +34,7 @@ part! {
     }
     owns {
         report: capacity::ReportUnderWay,
+        needs: waits::Needs,
     }
 }
 

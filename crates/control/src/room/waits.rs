@@ -1,12 +1,14 @@
 //! The volumes that wait for room, and how much would end the wait.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use baton_api::{self as api, Problem, Severity};
 use baton_plan::room::{Need, Shortfall, Size};
-use baton_proto::VolumeId;
-use futures_util::future::join_all;
+use baton_proto::{ShardId, VolumeId};
+use futures_util::future::{join_all, try_join_all};
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::{Room, mib};
@@ -19,6 +21,18 @@ const NAMED_MAX: usize = 8;
 /// For each step. Status must answer even if the catalog or a volume does not.
 const PATIENCE: Duration = Duration::from_millis(500);
 pub const GAUGE_INTERVAL: Duration = Duration::from_secs(5);
+const NEEDS_AGE_MAX: Duration = Duration::from_secs(30);
+const SHARDS_AT_ONCE: usize = 16;
+
+/// The latest reading of the replicas that must be copied. Callers share one, and it outlasts them.
+#[derive(Default)]
+pub struct Needs {
+    /// Locked while one is under way.
+    began: tokio::sync::Mutex<Option<Instant>>,
+    last: Mutex<Option<(Instant, Copies)>>,
+}
+
+type Copies = Vec<(VolumeId, Need)>;
 
 pub struct Waits {
     pub volumes: api::Sample,
@@ -50,7 +64,7 @@ impl Waits {
 
 impl Room {
     /// The leader's work.
-    pub async fn watch(&self, metrics: &Metrics) {
+    pub async fn watch(self: &Arc<Self>, metrics: &Metrics) {
         let set = |volumes: u64, bytes: u64| {
             metrics.volumes_waiting_for_room.set(volumes as i64);
             metrics.room_needed_bytes.set(bytes as i64);
@@ -63,7 +77,7 @@ impl Room {
         }
     }
 
-    pub async fn waits(&self) -> Waits {
+    pub async fn waits(self: &Arc<Self>) -> Waits {
         let needs = self.needs().await;
         let forecast = self.fleet.cluster(self.upkeep.policy()).forecast();
         let Shortfall { waiting, mut lacked_bytes } = forecast.shortfall(needs);
@@ -90,29 +104,53 @@ impl Room {
         Waits { volumes: api::Sample { count, first }, needed_bytes }
     }
 
-    /// The replicas that are still placed on lost or leaving shards, and whose volumes have targets.
-    async fn needs(&self) -> Vec<(VolumeId, Need)> {
-        let placed = timeout(PATIENCE, self.leaving()).await.ok().and_then(Result::ok);
-        let Some(placed) = placed.filter(|it| !it.is_empty()) else { return Vec::new() };
-        let sizes = self.reported_sizes();
-        let need = |it: Placed| {
-            Some((it.id, Need { from: it.shard, shards: it.shards, size: *sizes.get(&it.id)? }))
-        };
-        placed.into_iter().filter_map(need).collect()
+    /// A lost rack may have more replicas than can be read in time. The last reading then stands in.
+    async fn needs(self: &Arc<Self>) -> Vec<(VolumeId, Need)> {
+        let shards = self.fleet.recent_cluster(self.upkeep.policy()).leaving();
+        if shards.is_empty() {
+            *self.needs.last.lock() = None;
+            return Vec::new();
+        }
+        let (this, asked_at) = (self.clone(), Instant::now());
+        let reading = tokio::spawn(async move {
+            let mut began = this.needs.began.lock().await;
+            if began.is_none_or(|it| it < asked_at) {
+                *began = Some(Instant::now());
+                let needs = this.read_needs(&shards).await.unwrap_or_default();
+                *this.needs.last.lock() = Some((Instant::now(), needs));
+            }
+        });
+        drop(timeout(PATIENCE, reading).await);
+        let last = self.needs.last.lock();
+        last.iter()
+            .filter(|it| it.0.elapsed() < NEEDS_AGE_MAX)
+            .flat_map(|it| it.1.clone())
+            .collect()
     }
 
-    pub(super) fn reported_sizes(&self) -> HashMap<VolumeId, Size> {
+    /// The replicas that are still placed on these shards, and whose volumes have targets.
+    async fn read_needs(&self, shards: &[ShardId]) -> Result<Vec<(VolumeId, Need)>> {
+        let read = async |shard: &ShardId| {
+            let need = |it: Placed| (it.id, it.shard, it.shards);
+            self.catalog.all_as(&format!("{shard}/"), need).await
+        };
+        let mut placed = Vec::new();
+        for some in shards.chunks(SHARDS_AT_ONCE) {
+            placed.extend(try_join_all(Vec::from_iter(some.iter().map(read))).await?.concat());
+        }
+        let wanted = HashSet::<_>::from_iter(placed.iter().map(|it| it.0));
+        let sizes = self.reported_sizes(|id| wanted.contains(&id));
+        let need = |(id, from, shards)| Some((id, Need { from, shards, size: *sizes.get(&id)? }));
+        Ok(placed.into_iter().filter_map(need).collect())
+    }
+
+    pub(super) fn reported_sizes(
+        &self,
+        is_wanted: impl Fn(VolumeId) -> bool,
+    ) -> HashMap<VolumeId, Size> {
         let sightings = self.fleet.sightings();
         let served = sightings.iter().flat_map(|(_, it)| &it.report.served.0);
-        served.map(|it| (it.volume, Size { bytes: it.footprint_bytes, base: it.base.0 })).collect()
-    }
-
-    async fn leaving(&self) -> Result<Vec<Placed>> {
-        let shards = self.fleet.recent_cluster(self.upkeep.policy()).leaving();
-        let mut placed = Vec::new();
-        for shard in shards {
-            placed.extend(self.catalog.all::<Placed>(&format!("{shard}/")).await?);
-        }
-        Ok(placed)
+        let wanted = served.filter(|it| is_wanted(it.volume));
+        wanted.map(|it| (it.volume, Size { bytes: it.footprint_bytes, base: it.base.0 })).collect()
     }
 }
