@@ -109,6 +109,64 @@ async fn change_vm(catalog: &Catalog, vm: u64) -> Result<(), CatalogError> {
     transaction.commit().await
 }
 
+/// The rows of one migration of the VM, and with it of one change of each disk's target.
+async fn age_vm(
+    catalog: &Catalog,
+    vm: u64,
+    nth: u64,
+    is_remembered: bool,
+) -> Result<(), CatalogError> {
+    let (mut transaction, id) =
+        (catalog.transaction(), format!("connection-{:016x}", vm << 8 | nth));
+    let attachment: Attachment = catalog.get(&format!("vm{vm}")).await?.unwrap();
+    for disk in &attachment.disks {
+        for (change, reason) in [
+            (Change::Owner, format!("migration {id}")),
+            (Change::Target, "both other replicas lost the last target".into()),
+        ] {
+            let event = event(change, Some(&attachment.host), nth, reason);
+            transaction.put(&Happening::new(disk.id, nth, event));
+        }
+    }
+    if is_remembered {
+        transaction.put(&Ended { at_ms: now_ms(), migration: id.clone() });
+        transaction.put(&Migration {
+            id,
+            attachment: attachment.name,
+            attachment_id: attachment.id,
+            from: attachment.host.clone(),
+            to: attachment.host,
+            generation: attachment.highest,
+            socket: Some("/run/baton/g1000000.01234567.sock".into()),
+            disks: attachment.disks,
+            state: baton_api::MigrationState::Finished,
+            begun_ms: now_ms(),
+            may_have_moved: false,
+            holds_writes: false,
+            is_hold_logged: baton_proto::Since(true),
+        });
+    }
+    transaction.commit().await
+}
+
+/// Prints the size of each part of a tenth of that catalog, once its histories and its record of migrations are full.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a measurement, which takes a minute"]
+async fn etcd_holds_40_000_volumes_of_any_age() {
+    const REMEMBERED: u64 = 60_000;
+    let (etcd, vms) = (Etcd::start(1).await, VMS / 10);
+    let (catalog, show) = (&etcd.catalog("scale"), || println!("  {} MiB", etcd.bytes() >> 20));
+    time("a VM added", vms, 48, async |vm| add_vm(catalog, vm).await).await;
+    show();
+    let age =
+        async |it, is_remembered| age_vm(catalog, it % vms, 2 + it / vms, is_remembered).await;
+    time("a migration remembered", REMEMBERED, 48, async |it| age(it, true).await).await;
+    show();
+    let rest = 15 * vms - REMEMBERED;
+    time("one forgotten", rest, 48, async |it| age(REMEMBERED + it, false).await).await;
+    show();
+}
+
 async fn time<T>(
     what: &str,
     count: u64,

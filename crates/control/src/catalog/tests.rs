@@ -54,7 +54,7 @@ async fn put(catalog: &Catalog, row: &impl Row) {
 pub struct Etcd {
     urls: Vec<String>,
     members: Vec<Child>,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 impl Etcd {
@@ -82,9 +82,14 @@ impl Etcd {
                 .spawn()
                 .expect("etcd is installed: scripts/setup.sh does that")
         };
-        let etcd = Self { members: (0..members).map(start).collect(), urls, _folder: folder };
+        let etcd = Self { members: (0..members).map(start).collect(), urls, folder };
         until_it_answers(&etcd.catalog("test")).await;
         etcd
+    }
+
+    /// The size of the first member's database, which its quota limits.
+    pub fn bytes(&self) -> u64 {
+        self.folder.path().join("m0.etcd/member/snap/db").metadata().unwrap().len()
     }
 
     pub fn catalog(&self, namespace: &str) -> Catalog {
