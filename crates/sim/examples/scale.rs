@@ -3,12 +3,13 @@
 //!
 //!     cargo run --release -p baton-sim --example scale
 //!
-//! Given a number of nodes, it instead takes 400,000 volumes and 6,000 hosts through a storm, a pileup,
+//! Given the numbers of nodes, hosts and volumes, it instead takes that fleet through a storm, a pileup,
 //! and a rack's absence and return:
 //!
-//!     cargo run --release -p baton-sim --example scale -- 200
+//!     cargo run --release -p baton-sim --example scale -- 200 6000 400000
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use baton_plan::placement::{Load, Placer, Site};
@@ -27,8 +28,9 @@ const HOSTS_PER_NODE: usize = 6;
 const VM_DISKS: [usize; 3] = [2, 3, 3];
 const GLITCH: Duration = ms(3000);
 const STALL_MAX: Duration = ms(10_000);
-/// Long enough for all of a rack's replicas to be demoted.
-const ABSENCE: Duration = ms(60_000);
+/// When an absent rack's replicas are demoted, and when it returns.
+const DEMOTIONS: Range<Duration> = ms(29_000)..ms(35_000);
+const ABSENCE: Duration = ms(40_000);
 const RETURN_MAX_S: u32 = 120;
 /// For a fleet ten times the size. A smaller step is allowed its share of that.
 const GROWTH_MAX: f64 = 1.5;
@@ -41,9 +43,11 @@ struct Figures {
 }
 
 fn main() -> Verdict {
-    match std::env::args().nth(1).map(|it| it.parse().expect("a number of nodes")) {
-        Some(nodes) => weather(nodes, 6000, 400_000),
-        None => compare([100, 1000], 400),
+    let counts = std::env::args().skip(1).map(|it| it.parse().expect("a number"));
+    match counts.collect::<Vec<_>>()[..] {
+        [] => compare([100, 1000], 400),
+        [nodes, hosts, volumes] => weather(nodes, hosts, volumes),
+        _ => panic!("give the numbers of nodes, hosts and volumes, or nothing"),
     }
 }
 
@@ -80,8 +84,12 @@ fn weather(nodes: usize, hosts: usize, volumes: usize) -> Verdict {
     judge(&mut fleet, "every busy VM reported and moved at once", &[]);
 
     fleet.cut_off(&rack, ABSENCE);
-    fleet.run_for(ABSENCE)?;
-    judge(&mut fleet, "a rack cut off for 60 s", &rack);
+    fleet.run_for(ms(3000))?;
+    judge(&mut fleet, "a rack cut off", &rack);
+    fleet.rest_for(DEMOTIONS.start - ms(3000))?;
+    fleet.run_for(DEMOTIONS.end - DEMOTIONS.start)?;
+    judge(&mut fleet, "its replicas demoted", &rack);
+    fleet.rest_for(ABSENCE - DEMOTIONS.end)?;
 
     let mut seconds = 0;
     while fleet.service() != [volumes, 0] {

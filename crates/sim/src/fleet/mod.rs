@@ -47,6 +47,7 @@ pub struct Fleet {
     /// Each VM's, on the host where it runs or is bound for.
     exports: Vec<Export>,
     calls: Calls,
+    are_guests_resting: bool,
     /// For each volume, the nodes that have reported becoming its target.
     targets: BTreeMap<VolumeId, Vec<Pid>>,
 }
@@ -68,6 +69,7 @@ impl Fleet {
             generation: Generation(0),
             exports: Vec::new(),
             calls: Calls::default(),
+            are_guests_resting: false,
             targets: BTreeMap::new(),
             clocks,
         };
@@ -195,6 +197,15 @@ impl Fleet {
         Ok(())
     }
 
+    /// The same with no new I/O, since the simulated disks keep each write in memory.
+    pub fn rest_for(&mut self, span: Duration) -> Verdict {
+        self.are_guests_resting = true;
+        self.run_for(span)?;
+        self.are_guests_resting = false;
+        self.wake_at.fill(self.now);
+        Ok(())
+    }
+
     /// How many messages each node has sent since this was last asked.
     pub fn take_sent(&mut self) -> Vec<u64> {
         self.sent[..self.nodes.len()].iter_mut().map(std::mem::take).collect()
@@ -277,7 +288,8 @@ impl Fleet {
                 self.nodes[pid].turn(0, now, clock)?
             }
             Some(host) => {
-                let load = if is_busy(host) { &BUSY } else { &Load::IDLE };
+                let load =
+                    if is_busy(host) && !self.are_guests_resting { &BUSY } else { &Load::IDLE };
                 self.hosts[host].turn((now, clock), load, &mut self.logbook, &mut self.wiretap)?
             }
         };
