@@ -1575,6 +1575,6 @@ Model-reviewed: as strict for the new rule.
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `a_silent_source_that_has_written_is_not_taken_to_have_let_go` | Its destination has a client. With none, it asserted the 503 of H143, which another test now covers. | |
-| `a_busy_guests_destination_needs_no_call_though_its_source_has_no_libvirt` | It was expected to fail. As `a_busy_source_with_no_libvirt_never_yields` it asserts the wait, which is now a limit. | |
-| The marked tests of T45 and H145 | The first one's libvirt has the hook that the package installs. The second runs the hook's command. Their assertions are unchanged. | |
+| `a_silent_source_that_has_written_is_not_taken_to_have_let_go` | Its destination has a client. With none, it asserted the 503 of H143, which another test now covers. | Model-reviewed: as strict beside a client. The case with none has the new rule, and its own test. |
+| `a_busy_guests_destination_needs_no_call_though_its_source_has_no_libvirt` | It was expected to fail. As `a_busy_source_with_no_libvirt_never_yields` it asserts the wait, which is now a limit. | Model-reviewed: it pins the limit. The old demand, which was expected to fail, has been given up. |
+| The marked tests of T45 and H145 | The first one's libvirt has the hook that the package installs. The second runs the hook's command. Their assertions are unchanged. | Model-reviewed: the same assertions, but **narrower**: they pass only with the hook, and nothing now runs these stories without it. |

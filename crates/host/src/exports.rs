@@ -46,8 +46,8 @@ pub struct Exports {
     unconfirmed: BTreeSet<Generation>,
     /// Those that were restored. Their guests may have yet to connect again.
     restored: BTreeSet<Generation>,
-    /// Those whose guests have ended while their writes were held.
-    ended: BTreeSet<Generation>,
+    /// Those whose guests have ended while their writes were held, each with when that was heard.
+    ended: BTreeMap<Generation, Time>,
     /// Who waits for each order's markers.
     marking: BTreeMap<u64, Caller>,
     last_order: u64,
@@ -67,7 +67,7 @@ impl Exports {
             untried: BTreeMap::new(),
             unconfirmed: BTreeSet::new(),
             restored: BTreeSet::new(),
-            ended: BTreeSet::new(),
+            ended: BTreeMap::new(),
             marking: BTreeMap::new(),
             last_order: 0,
             finishing: BTreeMap::new(),
@@ -152,7 +152,8 @@ impl Exports {
             }
             Command::CheckVacant { generation } => {
                 // A device is open whether or not it has a guest.
-                let is_unused = self.ended.contains(&generation)
+                let is_unused = (self.ended.get(&generation))
+                    .is_some_and(|at| frontend.written_at(generation) < *at)
                     || !(frontend.is_open(generation) || self.restored.contains(&generation));
                 match is_unused && agent.is_held(generation) {
                     true => Ok(Done::Ok),
@@ -299,7 +300,7 @@ impl Exports {
     pub fn note_ended(&mut self, generation: Generation, agent: &Agent, frontend: &mut Frontend) {
         if let Some(devices) = self.devices.as_mut().filter(|_| agent.is_held(generation)) {
             info!(%generation, "a guest has ended while its writes were held: renewing its devices");
-            self.ended.insert(generation);
+            self.ended.insert(generation, baton_net::now());
             devices.renew(generation);
             frontend.hang_up_on_devices(generation);
         }
@@ -360,9 +361,9 @@ impl Exports {
     /// controllers are told of the export again.
     fn remove(&mut self, generation: Generation, agent: &mut Agent, frontend: &mut Frontend) {
         agent.unexport(generation);
-        for set in [&mut self.unconfirmed, &mut self.restored, &mut self.ended] {
-            set.remove(&generation);
-        }
+        self.unconfirmed.remove(&generation);
+        self.restored.remove(&generation);
+        self.ended.remove(&generation);
         frontend.close(generation);
         self.devices.iter_mut().for_each(|devices| devices.remove(generation));
         self.archive.note(generation, None);

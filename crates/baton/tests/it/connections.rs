@@ -506,6 +506,31 @@ fn a_silent_source_that_has_written_is_not_taken_to_have_let_go() {
     }
 }
 
+/// L771. Each disk has a generation of its own. The guest migrates in vain, and may then run here again.
+#[test]
+fn a_write_to_any_disk_voids_the_note_that_a_guest_has_migrated() {
+    for has_come_back in [true, false] {
+        let cluster = TestCluster::start();
+        let api = &cluster.api;
+        let (source, exports) = Stay::first(api);
+        Stay::new(api, "second", "h2").connect("a");
+        assert!(writes(&exports[0]));
+        let disk =
+            |uri| format!("<disk><source socket='{}'/></disk>", baton_api::socket_of(uri).unwrap());
+        let disks: String = exports.iter().map(|it| disk(it)).collect();
+        let log = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&log, "2026-05-01 10:00:00.000+0000: shutting down, reason=migrated")
+            .unwrap();
+        baton_host::note_departure(&format!("<devices>{disks}</devices>"), log.path()).unwrap();
+        assert!(!has_come_back || writes(&exports[0]));
+        ["a", "b"].into_iter().for_each(|disk| source.disconnect(disk));
+        match has_come_back {
+            true => api.delete(&source.path("c")).refused(409, "has not migrated"),
+            false => source.disconnect("c"),
+        }
+    }
+}
+
 /// H143. A guest that was at the destination when its agent restarted may have yet to connect again.
 #[test]
 fn a_source_that_dies_before_its_guest_has_arrived_is_fenced_and_its_migration_aborted() {

@@ -154,7 +154,7 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
         Some(Saved { stream: descriptors.add(&it.stream), active: it.active.clone() })
     }
 
-    /// `written_at` says when a generation was last sent a write, and `is_open` whether it has a client.
+    /// `written_at` says when a generation's VM last wrote to any disk, and `is_open` whether it has a client.
     pub fn poll_news(
         &mut self,
         now: Time,

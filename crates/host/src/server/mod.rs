@@ -254,7 +254,7 @@ impl Server {
     fn hear_libvirt(&mut self, now: Time) {
         while let Some(news) = self.libvirt.poll_news(
             now,
-            |it| self.frontend.written_at(it),
+            |it| vm_written_at(&self.agent, &self.frontend, it),
             |it| self.frontend.is_open(it),
         ) {
             match news {
@@ -390,4 +390,13 @@ impl Server {
             self.endpoint.send(controller, Message::Admin(message.clone()));
         }
     }
+}
+
+/// When any disk of this generation's VM was last sent a write. One that was plugged in has a generation
+/// of its own, and a guest that has come back may write to only some.
+fn vm_written_at(agent: &Agent, frontend: &Frontend, generation: Generation) -> Time {
+    let vm = |generation| agent.exported(generation).map(|it| it.attachment);
+    let own = vm(generation);
+    let all = agent.generations().filter(|&it| own.is_none() || vm(it) == own);
+    all.map(|it| frontend.written_at(it)).max().unwrap_or(Time(0))
 }
