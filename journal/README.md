@@ -262,7 +262,7 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [L401](bugs/L401-a-node-restored-in-place.md), [L402](bugs/L402-a-retry-disk-by-disk.md),
   [L436](bugs/L436-rot-that-nobody-had-found.md), [L450](bugs/L450-a-detach-meets-a-handover.md),
   [L460](bugs/L460-a-write-off-at-a-start-reads-no-copy.md), [L461](bugs/L461-drives-of-zeros-pass-for-new.md),
-  [L462](bugs/L462-drive-add-empties-a-last-copy.md).
+  [L462](bugs/L462-drive-add-empties-a-last-copy.md), [L771](bugs/L771-an-old-note-frees-a-stale-copy.md).
 - **Wrong answers:** [W1](bugs/W1-partial-attachments.md), [W2](bugs/W2-reused-names.md), [W3](bugs/W3-script-fences-an-unmoved-guest.md),
   [W4](bugs/W4-salvaged-lead.md), [W5](bugs/W5-old-catalog-closes-disks.md), [W6](bugs/W6-rebuild-renames-a-live-volume.md),
   [W7](bugs/W7-forgotten-migrations.md), [W8](bugs/W8-status-misses-volumes.md), [W9](bugs/W9-drain-during-a-move.md),
