@@ -126,6 +126,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [What a rebuild keeps](what-a-rebuild-keeps.md): every table of the catalog, and what the nodes keep for it.
 - [Full rebuilds](full-rebuilds.md): what they get of the spare bandwidth, and what guests pay.
 - [Ten times the volumes, and a year](ten-times-the-volumes.md): what grows with the fleet, and with time.
+- [Ten times the fleet, through a storm](ten-times-the-fleet.md): 400,000 volumes on 200 nodes, and the catalog's size.
 - [Small rebuilds](small-rebuilds.md): copies share a slot by their size.
 - [Headroom](headroom.md): targets leave a shard within seconds, by its delay.
 - [Spreading load](spreading-load.md): busy volumes move, by steps that can only even things out.
