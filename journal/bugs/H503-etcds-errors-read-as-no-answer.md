@@ -2,11 +2,11 @@
 
 ## How it showed
 
-A full etcd said "database space exceeded", and the status said that it did not answer.
+Whatever the packaged etcd refused, the controller said that it had not answered.
 
 ## Cause
 
-Over TLS, etcd serves gRPC through Go's HTTP server, which puts a failure among the trailers. Only the headers were read.
+Over TLS, etcd serves gRPC through Go's HTTP server, which puts a failure among the trailers. `curl` shows that of a real one. Only the headers were read.
 
 ## Fix
 
