@@ -2,7 +2,7 @@
 
 ## Status
 
-Current. Shared pages and packed checkpoints begin at version 21.
+Current. Shared pages and packed checkpoints begin at version 21. [The latest figures](#a-second-measurement) are at the end.
 
 ## Problem
 
@@ -74,8 +74,36 @@ Only one step was measured by itself. Skimming sparse rows and deferring records
 - A footprint still counts a page for each row, so it is about 2% too high under dailies.
 - A clone's loose blocks take 6 bytes each. So a node that held nothing else would need 1.5 GiB for each TiB.
 
+## A second measurement
+
+**The restart above no longer held.** A store of 0.215 TB replayed 411 MiB, and not 157. That is eight images: two, four of changes between them, and two that the [paced](sliced-walks.md) second one lets through.
+In a profile the changes took 45% of a restart, loading the image 21%, the pass over the rows 18%, and reading the log 14%.
+
+Three things then changed.
+
+- **An index of over 1 GiB is checkpointed sooner,** down to twice its size, and lets only as much through as it writes. So three images of changes are replayed at most.
+  That writes 12% more to the drives. We estimate its CPU at 2% for dense volumes, and [the benchmark's](full-nodes.md) at 8%. Raising `long_replay_bytes` undoes it.
+- A home takes 4 bytes where its drive and its number fit, which saves 15 for each MiB of an aged row.
+- A write is noted once for its segment, which by count saves 12.
+
+These are of four shards on four cores, with each restart three times. The example now resets the peak itself.
+
+| TB stored | 0.161 | 0.323 | 0.323, with the old spacing |
+| --- | --- | --- | --- |
+| Log replayed, MiB | 181 | 361 | 580 |
+| Restart, s | 0.21, 0.21, 0.21 | **0.43**, 0.32, 0.33 | 0.47, 0.41, **0.48** |
+| Resident after a restart, MiB | 76 | 127 to 132 | 135 to 137 |
+| Peak resident under writes, MiB | 242 | 315 | 333 |
+
+**Both goals are still missed.** In proportion to the larger size's median, 100 TB restarts in 50 s on 8 cores and 25 s on 16, where the old spacing takes 72 and 36. By the slope of the two sizes it is 35 s on 8.
+The peak's slope is 44 GiB, from two single runs, so it shows no gain. That of a store that has just restarted is 31 GiB.
+
+A third size, 0.645 TB, was killed near the end of its fill, at a moment that we don't know. It replayed only 389 MiB, but took **2.2 s,** which is 170 s for 100 TB on 8 cores.
+Probably it was merging. The example merges flat out with no writes between, so its log is then all records, and the spacing counts bytes. If so, the example's worst moment is not the worst. That has not been checked.
+
 ## What is left
 
-- A write is noted twice for its segment: under the bottom layer, and under its own. One would save 12 bytes for each MiB.
-- A home could take 4 bytes where it is on the drive of the one before. That saves up to 14.
-- A restart's pass over the rows is a quarter of its time, and could run on other threads.
+- Space checkpoints by the records that a restart must replay, and not by bytes.
+- Each replayed change packs its chunk anew, which is a third of a restart.
+- A restart's pass over the rows could run on other threads, and its reads ahead of its work.
+- Seven layers' rows are over half of the memory, and their cells are within a byte of what any address needs.
