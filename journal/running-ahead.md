@@ -31,7 +31,8 @@ At full size, the first option ran with a bolder form of the last, in which a fo
 
 ## Decision
 
-The first two rules. The others must also be twice as quick as the follower that lags, or a shard holds too much when all drives are slow alike. **That last condition was not timed by itself.**
+The first two rules. The others must also be twice as quick as the follower that lags, or a shard holds too much when all drives are slow alike. And no volume may lack credit on their paths, or followers are left behind when all links are too small alike.
+**Those two conditions were added after the trials, and were not timed by themselves.**
 The price is that more followers fall behind the log where links are short, and must catch up by repair. We suppose that those in the quorum take the memory of those outside it.
 A bound of 512 KiB on the lag, or of a quarter of the memory, brought [T215](bugs/T215-a-lossy-follower-holds-writes.md) back.
 

@@ -154,6 +154,11 @@ impl Scheduler {
         self.path(id).is_congested(self.now)
     }
 
+    /// Whether any volume lacks credit on it.
+    pub fn has_waiting(&self, id: PathId) -> bool {
+        self.path(id).has_waiting()
+    }
+
     pub fn has_room(&self, id: PathId) -> bool {
         self.path(id).has_room(self.now)
     }

@@ -208,9 +208,8 @@ impl Followers {
 
     /// Whether the log can take up a follower's hiccup, while a quicker majority that has credit goes on.
     pub(super) fn may_run_ahead_of(&self, cx: &Context, group: &Group, slow: &Follower) -> bool {
-        let waits = |path| self.iter().any(|it| it.sender.path() == path && it.sender.is_waiting());
         let delay = slow.delay(cx, group);
-        let is_ahead = |other, its| its <= delay / 2 && !waits(other);
+        let is_ahead = |other, its| its <= delay / 2 && !cx.scheduler().has_waiting(other);
         slow.lag.is_short(cx.now)
             && cx.budget().can_spare_log()
             && self.majority_without(cx, group, slow.sender.path(), is_ahead)
