@@ -1578,3 +1578,13 @@ Model-reviewed: as strict for the new rule.
 | `a_silent_source_that_has_written_is_not_taken_to_have_let_go` | Its destination has a client. With none, it asserted the 503 of H143, which another test now covers. | Model-reviewed: as strict beside a client. The case with none has the new rule, and its own test. |
 | `a_busy_guests_destination_needs_no_call_though_its_source_has_no_libvirt` | It was expected to fail. As `a_busy_source_with_no_libvirt_never_yields` it asserts the wait, which is now a limit. | Model-reviewed: it pins the limit. The old demand, which was expected to fail, has been given up. |
 | The marked tests of T45 and H145 | The first one's libvirt has the hook that the package installs. The second runs the hook's command. Their assertions are unchanged. | Model-reviewed: the same assertions, but **narrower**: they pass only with the hook, and nothing now runs these stories without it. |
+
+## Other changes from 2d836a9a to 2810dc7b
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `.config/nextest.toml` | The hundred moves, which run only on request, may take 40 minutes. | Model-reviewed: **looser** in its time limit alone. Its checks have their own waits. |
+| The benchmark's checker | It is also given the nodes' names. | Model-reviewed: as strict. No rule has changed. |
+| The store's `fill_up_quickly`, `slow_allocation` and `preallocation` | They also run while segments are adopted, or with zeros. | Model-reviewed: stricter. The old cases are all there. |
+| `check` | It has `--zones`, with three faults and a promise of its own. Without that its decks, seeds and limits are as they were. | Not reviewed: the reviewer wrote it. It only adds. |
+| `a_file_system_returns_to_a_fenced_node…`, and a step of `kubelet.sh` | They are new. The test of a node that is out of service shares two helpers with the first, and demands the same. | Not reviewed, likewise. |
