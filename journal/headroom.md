@@ -2,7 +2,7 @@
 
 ## Status
 
-Current. It needs version 21. It adds to [spreading load](spreading-load.md), which stays slow and now counts bytes.
+Current. **The goal, a p99 within twice the one by hand, was met with a lost rack, in two runs of three on unequal links, and in neither run with an empty node.** It needs version 21. It adds to [spreading load](spreading-load.md), which stays slow and now counts bytes.
 
 ## Problem
 
@@ -68,6 +68,22 @@ The first version, with one run of each:
 
 In `cpus` the slow node was found sick within 3 s, so balancing had no part in that. It could not keep up even as a follower: 13 volumes stayed degraded, and 14 by hand.
 
+The present version, with three runs of each. Each ran beside its run by hand. The machine's cores waited for their host seven times as long as before.
+
+| | Offered | Settled p99 by hand, ms | Balanced | With no balancing, one run | Whole run's p99, balanced | Targets moved; went back |
+| --- | --- | --- | --- | --- | --- | --- |
+| `links` | 10,188 | 35, 18, 32 | 38, **346**, 36 | 1,479 | 148, **635**, 85 | 24, 18, 17; none |
+| `rack-lost` | 12,234 | 29, 30, 31 | **45**, 31, 33 | 6,349 | **2,228**, 1,014, 170 | 137, 111, 112, of which about 72 left the rack; none |
+| `sick-at-creation` | 13,190 | 75, 42, 66 | Void, **1,200**, 1,176 | 8,043 | Void, **2,724**, 2,065 | 223, 83; 5 and 1 |
+| `shifting` | 10,100 | 37, 30, 32 | **38**, 33, 33 | 384 | **42**, 33, 32 | None |
+
+- All served at least 99.9%, with no violation. The longest wait was 7.1 s. Undamped, 2,141 and 3,892 targets went back, in `links` and `shifting`.
+- **The bad run of `links` still had 22 degraded volumes in its last 20 s, and the two of `sick-at-creation` had 110 and 55.** Those three were not traced. The first version's trouble, below, may still be the cause.
+  The count of returns includes failovers.
+- In the void run no node was found sick while the volumes were created.
+- **`shifting` showed nothing,** since no target moved. Placement differs from run to run, which is the likely reason for the worse run with no balancing. Only the model shows targets following a load that shifts.
+- The limits by hand rest on one short run at each load, and are lower bounds.
+
 ## What went wrong
 
 - **A taker was pushed over its limit, and the trouble went round.** In the first run of `sick-at-creation`, the empty node was still held down after its sickness. So its overloaded neighbour gave to the third node of their copyset,
@@ -77,6 +93,7 @@ In `cpus` the slow node was found sick within 3 s, so balancing had no part in t
 
 ## What stands in the way
 
+- **A sick node's targets all leave at once.** A full link is found sick in about five seconds, which is sooner than balancing begins. In the one run that was traced, they all went to one follower, and overloaded it.
 - **Six seconds of evidence.** An overloaded node's volumes fall seconds behind meanwhile. Less would follow passing shortages.
 - **Copysets.** A target can go only to its two followers, and most of a shard's volumes share those. So three nodes have about their own capacity to share, whatever the others have to spare.
 - **No way back.** A volume has two moves in half an hour. Where trouble shifts faster, the busiest volumes use theirs up first.
