@@ -17,9 +17,14 @@ endif
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
 
-build: ## Build target/release/baton
+build: $(TARGET)/profile.stamp ## Build target/release/baton
 	@scripts/setup.sh build
 	cargo build --release --locked
+
+# Cargo doesn't know of the profile, and crates that were built with different ones don't link.
+$(TARGET)/profile.stamp: .cargo/release.profdata
+	cargo clean --release --quiet
+	mkdir -p $(TARGET) && touch $@
 
 package: ## Build the Debian package under target/, guided by a profile of its own
 	@scripts/setup.sh package
