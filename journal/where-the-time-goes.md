@@ -83,7 +83,7 @@ The last two columns are over the whole timed part.
 ## What follows from it
 
 1. A follower's hiccup must not hold writes back: [running ahead](running-ahead.md).
-2. Busy volumes' targets must leave slow machines that are not sick: [spreading load](spreading-load.md).
+2. Busy volumes' targets must leave slow machines that are not sick: [headroom](headroom.md).
 3. CPU and the disk are not the limit here. With the nodes' data in memory, twelve nodes had no better a tail.
 
 Tried on twelve nodes, in turns of 6 s within one run, four times each:
@@ -98,3 +98,8 @@ Tried on twelve nodes, in turns of 6 s within one run, four times each:
 | Those, and every read confirmed by both followers | 20.8 | 28.3 |
 
 None is beyond the noise. On such calm machines a request already takes little more than its two round trips.
+
+## What stands in the way
+
+On a second set of machines, `bare` served 88.2% of a million again. At 600,000 it served 97.3% with a p99 of 7.6 s, and even at 300,000 its p99 was 287 ms.
+There 2d836a9a served 99.7% of 600,000, with a p99 of 11.9 s against an echo's 45 ms. So on such machines the tail can be held only by keeping load off the slowest, and each of those must still log a copy of every write that it follows.

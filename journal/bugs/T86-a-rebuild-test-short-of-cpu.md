@@ -33,3 +33,15 @@ Two tests failed in one run of the suite, on a machine with a load of about 80 w
 | `link-full` | A write stalled for 11.2 s | The longest write took 6.1 to 6.8 s before, and 6.2 to 6.6 after |
 
 Both tests keep their data on that disk, and their set-up was slow too. So we take the disk for the cause, but did not measure it.
+
+## With three suites at once
+
+Six tests failed within two minutes at c6e5d57a, while two other suites and a build of higher priority brought 32 cores to a load of 257. In the planted runs the benchmark's own driver was up to 1.2 s late.
+We take that for the cause, but traced none of them.
+
+| Test | What failed |
+| --- | --- |
+| `a_rebuild_keeps_its_pace_when_every_disk_is_slow`, `a_node_that_has_been_rebuilt_excuses_no_stall`, `a_snapshot_that_is_taken_disk_by_disk_is_caught` | Part of the workload could not be carried out |
+| `a_resend_that_is_applied_twice_is_caught` | With its bug planted, requests stalled for 11 s, and that bug was not seen |
+| `a_read_from_a_deposed_target_is_caught` | The planted bug was not seen |
+| `no_target_moves_twice_while_the_racks_are_starved_by_turns` | One moved twice, as in [T88](T88-a-harsh-shortage-still-moves-targets.md) |
