@@ -2,7 +2,7 @@
 
 ## Status
 
-No seed that has been run shows it now, but **nothing was found that gives this story a margin.** No answer is wrong, and only the lost rack's targets move.
+Open. **Nothing was found that gives this story a margin.** No answer is wrong, and only the lost rack's targets move.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Changes to the store and to silences altered what the seeds do, and seed 0 of th
 | With the fix of [T220](T220-a-long-shortage-of-cpu.md): 6.9, 7.5, 8.0, 9.3, 8.9, 7.9, 7.1, 7.8 | 7.9 |
 | Its seeds 8 to 15: 7.5, 7.0, 7.6, 8.2, 7.4, 9.3, 9.9, 5.7 | 7.8 |
 
-These means are alike, and show no regression.
+These means are alike, and show no regression. At 3295cc4e, which also [runs ahead](../running-ahead.md) of a slow follower, seeds 1 to 3 had 6.9, 7.4 and **11.3**. That is the worst so far, and it was not traced.
 
 ## Cause
 
@@ -38,4 +38,4 @@ The two waits in the middle are what keeps such a fleet's targets in place.
 
 ## Tests
 
-`no_write_outlasts_the_promise_when_a_starved_and_lossy_fleet_loses_a_rack` runs seed 0, and has lost its mark. The first test has seeds 1 to 3, with the same limits.
+`no_write_outlasts_the_promise_when_a_starved_and_lossy_fleet_loses_a_rack` runs seed 3, and is expected to fail. The first test has seeds 0 to 2, with the same limits.

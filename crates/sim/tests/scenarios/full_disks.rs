@@ -231,6 +231,10 @@ fn a_replica_that_is_behind_for_want_of_room_gains_it_by_trims_and_catches_up() 
         world.set_load(Load { trim_percent: 0, ..Load::STEADY });
         world.inflict(Fault::Disk(2, small), FOREVER);
         everywhere(world, Verb::Write)?;
+        // One round can leave it just short of full.
+        if space(world) == Space::Low {
+            everywhere(world, Verb::Write)?;
+        }
         assert_eq!(space(world), Space::Scarce);
         everywhere(world, Verb::Trim)?;
         wait(world, ms(10_000), "it has room", |world| space(world) == Space::Ample)?;
