@@ -471,4 +471,4 @@ One file for each, in [bugs/](bugs): how it showed, its cause, the fix, its test
   [T173](bugs/T173-a-write-off-and-a-reboot-wait-for-each-other.md),
   [T200](bugs/T200-one-pause-slows-every-failover.md), [T201](bugs/T201-a-dead-node-is-dialled-for-ever.md),
   [T215](bugs/T215-a-lossy-follower-holds-writes.md), [T220](bugs/T220-a-long-shortage-of-cpu.md), [T260](bugs/T260-a-rack-lost-in-a-starved-and-lossy-fleet.md), [T261](bugs/T261-a-pause-that-nobody-remembers.md).
-  [T230](bugs/T230-a-reboot-beside-a-node-with-one-drive-left.md).
+  [T230](bugs/T230-a-reboot-beside-a-node-with-one-drive-left.md), [T262](bugs/T262-a-paused-node-is-taken-for-a-slow-link.md).
