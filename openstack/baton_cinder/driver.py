@@ -35,7 +35,7 @@ cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
 class BatonDriver(driver.VolumeDriver):
     """Thin volumes with three replicas, whose writes are fenced when a VM moves."""
 
-    VERSION = "0.1.0"
+    VERSION = "0.4.0"
 
     def __init__(self, *args, **kwargs):
         super().__init__(*args, **kwargs)
