@@ -9,6 +9,12 @@ Current. A tester who wrote none of these features tried them on real processes.
 `python3 -m check --minutes 7.5 --seed 11` ran once at c6e5d57a, through 31 faults. **No promise was broken.**
 It judged 143,834 requests, 1,161 migrations and 356 snapshots. The longest stall, outages aside, was 8.9 s. One of 4.7 s came with no fault but false reports, so much of that is the machine.
 
+`--zones --nodes 7 --minutes 3 --seed 12` then ran twice at 2810dc7b:
+
+- **The first run failed,** with stalls of up to 77 s, calls that got 503, and no healing within 60 s. No answer was wrong. The load average was 140 to 190, and the tester's own `fio` run had a higher priority in the same scheduling group.
+  It served 6 requests a second before its first fault. A run of held migrations beside it broke the 10 s too, with 11.1 s and failed calls, while its own load was 5.6 s late. That one was not run again to its end.
+- **The second, with nothing of the tester's beside it, passed.** It served 860 a second from the start, and judged 346,014 requests, 810 migrations and 781 snapshots through 33 faults. Its longest stall was 0.6 s.
+
 ## What else was tried
 
 Each ran on the build that brought the feature, or on a later one.
