@@ -420,7 +420,7 @@ pub enum Failure {
          those that are down, or `baton cert revoke` those that are lost"
     )]
     Unadmitted(String),
-    #[error("node {0} has a later roster than this catalog's; try again")]
+    #[error("node {0} has a later list of members than this catalog's; try again")]
     Superseded(String),
     #[error(
         "no node that knows the cluster has answered, and is to stay: start the nodes. If this \

@@ -187,7 +187,7 @@ impl Waiting {
                 }
             };
             if timeout(FINISHING_TIME_MAX, finish).await.is_err() {
-                tracing::warn!("the nodes have yet to save the roster, schedules or standbys");
+                tracing::warn!("the nodes have yet to save the members, schedules or standbys");
             }
             self.stage.send_replace(Stage::Serving);
         }

@@ -271,8 +271,8 @@ impl Directory {
         }
         drop(contents);
         self.save().map(|()| done).map_err(|error| {
-            warn!(path = %self.0.path.display(), %error, "can't save the roster");
-            CommandError::Failed(format!("it can't save the roster: {error}"))
+            warn!(path = %self.0.path.display(), %error, "can't save the member list");
+            CommandError::Failed(format!("it can't save the member list: {error}"))
         })
     }
 

@@ -26,10 +26,9 @@ impl Deposits {
         match command {
             DepositCommand::List => Ok(Done::Receipts(self.receipts().clone())),
             DepositCommand::Show { slot } => Ok(Done::Deposit(self.show(slot))),
-            DepositCommand::Save(signed) => self
-                .save(&signed)
-                .map(Done::Saved)
-                .map_err(|error| CommandError::Failed(format!("it can't save a deposit: {error}"))),
+            DepositCommand::Save(signed) => self.save(&signed).map(Done::Saved).map_err(|error| {
+                CommandError::Failed(format!("it can't save its schedules and standbys: {error}"))
+            }),
         }
     }
 

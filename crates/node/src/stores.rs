@@ -222,7 +222,7 @@ fn lacks(shards: &[Replayed<FileDevice>], drives: &Drives) -> Option<String> {
     let parts: Vec<_> = parts.map(|(share, shards)| format!("{share} of shard {shards}")).collect();
     match parts.is_empty() {
         true if drives.may_have_unknown_past() => Some(
-            "whatever its drives held (they seem blank, and its data folder has no roster)".into(),
+            "whatever its drives held (they seem blank, and its data folder lists none)".into(),
         ),
         true => drives.is_any_missed(shards).then(|| format!("a drive ({cause})")),
         false => Some(format!("{} ({cause})", parts.join(" and "))),

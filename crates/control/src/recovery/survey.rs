@@ -126,7 +126,7 @@ impl Surveyed {
             |name| format!("node {name} is expelled, and can only join anew, with empty disks");
         let mut notes = Vec::from_iter(expel.iter().map(expelled));
         notes.extend(is_new_incarnation.then(|| {
-            "most nodes are expelled, so this is a new incarnation of the cluster. If they still run, \
+            "most nodes are expelled, so the cluster starts a new list of members. If they still run, \
              stop them: they would go on as the old one"
                 .to_owned()
         }));
