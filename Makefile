@@ -12,7 +12,7 @@ else ifneq ($(word 2,$(shell rustc --version)),$(RUST))
 $(warning Baton is tested with Rust $(RUST), and lints may differ: rustup toolchain install $(RUST))
 endif
 
-.PHONY: help build package profile demo quick test test-openstack test-kubernetes check lint deny setup samples seal-samples rehearse compare scale
+.PHONY: help build package profile demo quick test test-programs test-openstack test-kubernetes check lint deny setup samples seal-samples rehearse compare scale
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -45,12 +45,19 @@ demo: build ## Drain a small fleet under load, through a zombie host and a node 
 quick: lint ## Lint, then run the fast tests of what has changed (since BASE, or the branch's start)
 	scripts/quick-tests $(BASE)
 
-test: lint ## Lint, then run every test, those with real clusters and guests included
-	printf '%s\n' 18 19 20 | xargs -P 3 -n 1 scripts/last-release
+test: setup ## Lint, then run every test, those with real clusters and guests included
+	$(MAKE) --jobs=5 test-programs build release-18 release-19 release-20
 	cargo nextest run --workspace --all-features --locked
 	cargo test --workspace --all-features --locked --doc
 	python3 -m unittest discover -s check -t .
 	$(MAKE) check ARGS="--minutes 1 --seed 1"
+
+# Each build ends on a core or two, so `make test` runs them side by side.
+test-programs: lint
+	cargo nextest run --workspace --all-features --locked --no-run
+
+release-%:
+	nice scripts/last-release $*
 
 test-openstack: build ## Drive a real cluster through the real Cinder, installed under target/
 	@scripts/setup.sh openstack
