@@ -1,6 +1,6 @@
 //! One target at a time (P4), and how often the target changed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -59,4 +59,14 @@ pub fn changes(
         *first = Some(first.unwrap_or(*time).min(*time));
     }
     epochs.split_off(&(base + 1)).into_values().collect()
+}
+
+/// Whether the target came back to a node that it had left. `before` and `after` are the epochs and
+/// nodes that the replicas told. Between them, only the targets that answered a host are known.
+pub fn went_back(before: (u64, &str), after: (u64, &str), services: &[Service]) -> bool {
+    let served = services.iter().map(|it| (it.epoch, it.target.as_str()));
+    let mut by_epoch: BTreeMap<_, _> = [before, after].into_iter().chain(served).collect();
+    let mut nodes: Vec<_> = by_epoch.split_off(&before.0).into_values().collect();
+    nodes.dedup();
+    BTreeSet::from_iter(&nodes).len() < nodes.len()
 }

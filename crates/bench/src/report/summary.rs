@@ -98,7 +98,8 @@ impl Report {
             "         {unheld} not held, {held} held, {yielded} of those let go by the source"
         )?;
         let (changes, most) = (self.target_changes, self.max_target_changes);
-        writeln!(f, "targets  {changes} changes, at most {most} on one volume")?;
+        let back = self.targets_gone_back;
+        writeln!(f, "targets  {changes} changes, at most {most} on one volume; {back} went back")?;
         for (node, targets) in self.targets.iter().filter(|(_, targets)| targets.changed > 0) {
             write!(f, "{:>14} of the {} on {node}", targets.changed, targets.held)?;
             let commonest = targets.reasons.iter().max_by_key(|(_, count)| **count);

@@ -50,6 +50,12 @@ impl Run {
             Some((time, services.iter().find(|it| it.first_answered_us == time)?.target.clone()))
         };
         findings.target_changes.push(changes.into_iter().map(|it| with_node(it?)).collect());
+        let went_back = epochs::went_back(
+            (before.epoch, &before.node),
+            (epoch, &volume.target.borrow()),
+            services,
+        );
+        findings.targets_gone_back += usize::from(went_back);
         findings.epoch_rises += epoch.saturating_sub(before.epoch);
         let of_node = findings.targets.entry(before.node.clone()).or_default();
         of_node.held += 1;
