@@ -1596,3 +1596,10 @@ Model-reviewed: as strict for the new rule.
 | `a_replica_that_is_behind_for_want_of_room_gains_it_by_trims_and_catches_up` | Its set-up writes once more if the disk is only `Low`, as in seed 7. | Model-reviewed: as strict. The disk must still be `Scarce`, and then recover within the same limits. |
 | The two tests of a starved and lossy fleet that loses a rack | Seeds 0 and 3 have changed places, and the test of seed 3 is marked as T260. | Model-reviewed: **weaker.** Seed 3's write of 11.3 s breaks the promise, and is excused below 11.5 s. The old test was not wrong. |
 | `no_target_moves_twice_while_the_racks_are_paused_by_turns` | It is marked as T262, and may fail with a second move. | **Weaker,** and not reviewed. The old test was not wrong. |
+
+## A starved node's sockets (T260), and a burst that ends short of full
+
+| Test | What has changed | Review |
+| --- | --- | --- |
+| The two tests of a starved and lossy fleet that loses a rack | They have their old seeds and limits again, and no mark. But a narrow uplink now [fills a starved node's socket](bugs/T260-a-rack-lost-in-a-starved-and-lossy-fleet.md#the-write-of-113-s) between its turns. A third test has a seed that still fails, and is marked. | Model-reviewed: **not as strict,** since the world is kinder, but a truer model. Acceptable only because T260 stays open, with its failing seed. |
+| `short_bursts_of_many_volumes_leave_room_on_a_lone_follower` | Its set-up bursts once more if the follower ends only `Low`, as in seed 41 of 0 to 70. | Model-reviewed: as strict. The follower must still be `Scarce`, and the overwrite answered. |

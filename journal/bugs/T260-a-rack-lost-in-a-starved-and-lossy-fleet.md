@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. **Nothing was found that gives this story a margin.** No answer is wrong, and only the lost rack's targets move.
+Open, in about one seed of thirty. Its worst cases were [the simulator's fault](#the-write-of-113-s). No answer is wrong, and only the lost rack's targets move.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Changes to the store and to silences altered what the seeds do, and seed 0 of th
 | With the fix of [T220](T220-a-long-shortage-of-cpu.md): 6.9, 7.5, 8.0, 9.3, 8.9, 7.9, 7.1, 7.8 | 7.9 |
 | Its seeds 8 to 15: 7.5, 7.0, 7.6, 8.2, 7.4, 9.3, 9.9, 5.7 | 7.8 |
 
-These means are alike, and show no regression. At 3295cc4e, which also [runs ahead](../running-ahead.md) of a slow follower, seeds 1 to 3 had 6.9, 7.4 and **11.3**. That is the worst so far, and it was not traced.
+These means are alike, and show no regression. At 3295cc4e, which also [runs ahead](../running-ahead.md) of a slow follower, seeds 1 to 3 had 6.9, 7.4 and **11.3**.
 
 ## Cause
 
@@ -29,6 +29,31 @@ Three seeds were traced. In each the write was the distant host's, and its wait 
 | 1 to 2 | Until both had heard each other for long enough to vote, and the election |
 | 1.3 to 3 | From the new target's announcement to the first resent write. All of the host's orphaned disks resend their whole queues on that link at once |
 
+## The write of 11.3 s
+
+We suspected running ahead. It plays no part: that write was never held at a target.
+
+| Seconds | Spent |
+| --- | --- |
+| 2.4 | In the disk's queue before the cut |
+| 4.1 | Until the new target announced itself |
+| 3.9 | On the host's connection to that target |
+| 0.9 | Until it was committed and answered |
+
+For 2.7 s of the third, that connection carried about 100 KiB, though the link was over half idle. Those were exactly the seconds in which the new target was starved.
+The simulator passed a packet over a narrow link only during its *receiver's* turn, and the next had to wait for the link. So a starved node got one packet in a turn at most. A real kernel goes on filling the socket.
+
+Data now passes an uplink between a starved process's turns too.
+
+| Seeds 0 to 31 | Mean of the longest waits | Seed 3 | Over 10 s |
+| --- | --- | --- | --- |
+| As it was | 8.0 s | 11.3 s | 10.6, 11.2 and 11.3 s |
+| With sockets that fill | 7.1 s | 7.7 s | 10.1 s |
+
+**The product is no quicker for this.** What is left is seed 17: 3.4 s in the queue, 3.8 s until the new target, and 1.5 s until the first answers. The rest of the answers then stood for 1.5 s on their connection, which is what three losses of one segment cost.
+
+A narrow link *into* a starved node has the same flaw, and so has one to a process that is paused or has a slow CPU. That only makes those stories harsher. It was left, so that the seeds that have failed still do what they did.
+
 ## What was tried
 
 A disk resent only what its credit covered, so that every disk's oldest write would go first, and orphans looked for a steady voter five times as often. That was worse: 8.2 to 12.8 s, with a mean of 9.6, and five of sixteen seeds over 10.
@@ -38,4 +63,4 @@ The two waits in the middle are what keeps such a fleet's targets in place.
 
 ## Tests
 
-`no_write_outlasts_the_promise_when_a_starved_and_lossy_fleet_loses_a_rack` runs seed 3, and is expected to fail. The first test has seeds 0 to 2, with the same limits.
+`the_unluckiest_write_keeps_the_promise…` runs seed 17, and is expected to fail. Two other tests have seeds 0 to 3, with the same limits and no mark.

@@ -170,7 +170,7 @@ fn lose_a_rack_when_starved_and_lossy(seed: u64) -> Verdict<(Fleet, Vec<Pid>)> {
 
 #[test]
 fn a_starved_and_lossy_fleet_that_loses_a_rack_moves_only_that_racks_targets() -> Verdict {
-    (0..3).try_for_each(|seed| {
+    (1..4).try_for_each(|seed| {
         let (mut fleet, rack) = lose_a_rack_when_starved_and_lossy(seed)?;
         fleet.assert_only_slowed(&rack);
         Ok(())
@@ -179,10 +179,18 @@ fn a_starved_and_lossy_fleet_that_loses_a_rack_moves_only_that_racks_targets() -
 
 #[test]
 fn no_write_outlasts_the_promise_when_a_starved_and_lossy_fleet_loses_a_rack() -> Verdict {
+    let (mut fleet, rack) = lose_a_rack_when_starved_and_lossy(0)?;
+    fleet.assert_only_slowed(&rack);
+    Ok(())
+}
+
+/// About one seed in thirty has the bad luck.
+#[test]
+fn the_unluckiest_write_keeps_the_promise_when_a_starved_and_lossy_fleet_loses_a_rack() -> Verdict {
     baton_known_bug::known_bug!("T260" fails with "a write waited for");
-    let (mut fleet, rack) = lose_a_rack_when_starved_and_lossy(3)?;
+    let (mut fleet, rack) = lose_a_rack_when_starved_and_lossy(17)?;
     // The mark excuses neither of these.
-    assert!(fleet.longest_wait < ms(11_500), "the stall has grown");
+    assert!(fleet.longest_wait < ms(10_500), "the stall has grown");
     assert_eq!(fleet.needless_changes(&rack), 0);
     fleet.assert_only_slowed(&rack);
     Ok(())
