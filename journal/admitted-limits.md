@@ -1,6 +1,6 @@
 # The limits that 0.2.0 admitted
 
-**Status:** 63 claims are fixed, in whole or in part, and 12 are gone. 17 have no fix, 26 break no promise, and 35 are open.
+**Status:** not kept up since 0.3.0; [the known issues](../docs/KNOWN-ISSUES.md) say what is open now. By then 63 claims were fixed, in whole or in part, and 12 were gone. 17 had no fix, 26 broke no promise, and 35 were open.
 
 ## Problem
 

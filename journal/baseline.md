@@ -1,6 +1,6 @@
 # The baseline
 
-**Status:** current. [Performance](../docs/PERFORMANCE.md) compares the present code with it.
+**Status:** a record of the first working version. [Performance](../docs/PERFORMANCE.md) has today's figures.
 
 ## Problem
 
@@ -9,7 +9,7 @@ A speed means nothing on [a disk that drifts](the-write-cache.md), except as a r
 ## Options
 
 The earliest commit that works, against the first that was tuned (837f932).
-The whole of `drain.toml` (19,992 IOPS offered), in turns, in a separate, otherwise idle sandbox of
+The whole of `drain.toml` (19,992 IOPS offered), in turns, on a separate, otherwise idle machine of
 32 cores and one disk. Four seconds of `bare-flush.fio` came before each run. Every run is here.
 
 | | baseline 1 | baseline 2 | baseline 3 | 837f932 1 | 837f932 2 | 837f932 3 |

@@ -1,5 +1,7 @@
 # Bugs that the simulator found
 
+**Status:** a record of earlier builds.
+
 The seeds are in `crates/sim/tests/failed-seeds.txt` and `failed-flat-seeds.txt`. The first 20,000 seeds found the first three,
 and the next three came in 6,000 more once the swarm had tiny memory limits and one more act.
 

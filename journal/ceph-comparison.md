@@ -1,5 +1,7 @@
 # Comparing with Ceph fairly
 
+**Status:** current.
+
 **The problem.** A ratio against another system is easy to flatter by setting that system up badly.
 `make compare` gives Ceph the benefit of each doubt:
 

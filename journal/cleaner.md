@@ -29,7 +29,7 @@ One shard, in memory. *Moved* is the blocks copied for each one appended, and *s
 
 A commit into new space costs the file system more, so at first all room was written ahead. Write p50 / p99:
 
-| Written ahead | The sandbox, 30 s drain | The development machine, whole drain, nothing stolen |
+| Written ahead | An idle machine, 30 s drain | The development machine, whole drain, nothing stolen |
 | --- | --- | --- |
 | Zeros | 617 ms / 22.9 s; 656 ms / 23.8 s | 2.5 / 11.3 ms |
 | Random bytes | 638 ms / 25.0 s; 427 ms / 21.7 s | |

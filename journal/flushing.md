@@ -17,7 +17,7 @@ Every write waits for a flush, and in the drain twelve shards share one disk. We
 All figures are from a short drain: `drain.toml` at its full load, with 8 s of warm-up, 15 s
 measured, 4 hosts drained in 10 s, and smaller working sets (database 8 MiB, web 1 MiB).
 
-In turns, in a separate, otherwise idle sandbox, with `bare-flush.fio` before each run (12,010 to
+In turns, on a separate, otherwise idle machine, with `bare-flush.fio` before each run (12,010 to
 12,014 IOPS). 20,006 IOPS were offered. No run had an error, a violation or a change of target.
 
 | | Shard 1 | Shard 2 | Shard 3 | Shared 1 | Shared 2 | Shared 3 |
@@ -53,7 +53,7 @@ has no journal, so a commit also writes the inode once a jiffy, 3,000 times a se
 ## At once, or gathered
 
 We have only one pair of runs, on the noisy machine: write p50/p99 of 3.45/14.3 ms at once, then
-4.67/18.1 ms gathering. It was not repeated in the sandbox.
+4.67/18.1 ms gathering. It was not repeated on the idle machine.
 
 ## Decision
 

@@ -1,5 +1,7 @@
 # Libraries
 
+**Status:** current.
+
 Baton's own code is for its own idea: the fence, failover and the store. Two rules narrow the choice
 of library for the rest. The binary must build with Rust and gcc alone. And `core` and `store` must
 run in the simulator, so nothing that they use may start a thread or read a clock behind their backs.

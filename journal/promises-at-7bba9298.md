@@ -1,5 +1,7 @@
 # The 134 promises, against a record of 7bba9298
 
+**Status:** true of 7bba9298, and not kept up since.
+
 The verdicts are model-labelled, by a tester who had not written the code. Most of the bugs named here have since been fixed. Other testers' finds of the same day are not counted.
 
 **88 kept** (26 checked only in part), **43 broken** (10 by a new find; 17 only by a listed bug that was not shown again here), **3 not checked.**

@@ -1,5 +1,7 @@
 # The 134 promises, against a record of 952269f7
 
+**Status:** true of 952269f7, and not kept up since.
+
 The verdicts are model-labelled, by a tester who had not written the code. Other finds of the same day are not counted.
 
 **91 kept** (31 checked only in part) and **43 broken** (17 shown on this build; 26 only by a listed bug that was not run). X2 was not checked at all.
@@ -11,7 +13,7 @@ Scripted VMs and tenants used real processes, among faults. A judge went over ev
 - **Requests:** 91 runs; 2,101,407 requests to disks; 70,641 checked API calls; 2,222 moves, 1,322 aborts, 1,458 snapshots and 134 backups or promotions judged.
 - **Faults:** 5,818: 1,922 down, 1,827 cut, 1,175 paused, 368 reboot, 121 sick drive, 106 hollow, 73 no room, 72 tool paused, 60 lost catalog, 45 clock jump, 30 tool killed, 6 delayed drives, 6 wrong name, 4 starved, 2 narrow, 1 lossy.
   "Hollow" is an old, empty or rotten disk or folder. A "tool" is a worker or a follower. Many faults lasted under a second.
-- **New this time:** block devices, on Linux 6.1 in QEMU; the brief's scale; nodes of uneven size that fill; file systems that another program fills; `NO_HOLE` under limits; flapping links; several lasting cuts at once.
+- **New this time:** block devices, on Linux 6.1 in QEMU; the target fleet's scale; nodes of uneven size that fill; file systems that another program fills; `NO_HOLE` under limits; flapping links; several lasting cuts at once.
 - **Earlier bugs:** 26 cases were run, without their controls. The 17 of fixed bugs pass, and the 9 of open ones still fail.
 - **Doctored records:** 120 fail as they should, among them one for each new rule. The checks that tenants and operators make as they go were not doctored again.
 - **Limits:** data in memory, a handful of nodes, a busy machine, and one to three seeds of each scenario. Two runs that the checker spoiled are not counted. The checker is not in this repository.

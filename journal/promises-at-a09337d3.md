@@ -1,5 +1,7 @@
 # The 134 promises, against a record of a09337d3
 
+**Status:** true of a09337d3, and not kept up since.
+
 The verdicts are model-labelled, by a tester who had not written the code. Other finds of the same day are not counted. [The release's checks](release-0.3.0.md#promises) say what has changed since.
 
 **81 kept** (32 checked only in part), **52 broken** (11 seen on this build; 41 only by a listed bug or limit that was not run), and **1 not checked**. Of the broken, O13 and X2 were not tried at all.
@@ -46,7 +48,7 @@ Scripted VMs and tenants used real processes, among faults. A judge went over ev
 |B10|broken, listed|T88. Kept in `storm`|
 |B11|kept|`zombie-and-pileup`: a source sleeps 11 s through a handoff|
 |B12|kept|`storm`: 9,000 reports. `zombie-and-pileup`: 2,000 calls by 250 callers at once|
-|B13|kept, in part|The judge: no error to an owner in a move. Not the brief's scale: at most 3 hosts and 310 volumes|
+|B13|kept, in part|The judge: no error to an owner in a move. Not the target fleet's scale: at most 3 hosts and 310 volumes|
 |B14|kept|The judge: no wrong data after kills, pauses, cuts or restarts|
 |B15|broken, listed|L81, L127, L132, L233, L235, L271, L277, L290, L291. Nothing was lost in these runs|
 |C1|kept|`…-power`: drives that forget unflushed writes, on all nodes at once|

@@ -2,7 +2,7 @@
 
 ## Status
 
-Current. A tester who wrote none of these features tried them on real processes. The machine was shared, with two to four times as much work as cores, and most builds were debug builds. So the stalls say little.
+True of c6e5d57a. A tester who wrote none of these features tried them on real processes. The machine was shared, with two to four times as much work as cores, and most builds were debug builds. So the stalls say little.
 
 ## The record's check
 

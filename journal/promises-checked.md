@@ -1,4 +1,6 @@
-# Each promise, as the outside check last found it
+# Each promise, as the outside check found it before 0.2.0
+
+**Status:** true of the candidate for 0.2.0, and not kept up since.
 
 A release build of 5148fe5b, the candidate for 0.2.0, had 54 runs on real processes, two clusters at a time, each run once and with a new seed.
 They add up to over 41 minutes of faults under load, with 2.6 million requests, 2,284 faults, 2,231 moves and 842 aborts.
@@ -46,7 +48,7 @@ The judge was itself checked in three ways:
 | D17 | A full node takes overwrites that need no room. Writes before an orderly disconnect are finished. A deletion needs a majority. | not checked; kept on 66e93650 |
 | D18 | `host evacuate`, serials, growth under a guest, LUKS, names in DNS and the import formats work as the guides say. | not checked |
 
-## The brief
+## The goals
 
 | Id | Promise | Result |
 | --- | --- | --- |
@@ -107,7 +109,7 @@ The judge was itself checked in three ways:
 | A10 | `GET /v1/volumes/NAME` comes from the replicas, and `current` means up to date. | kept |
 | A11 | `baton up` on an existing folder brings back the same data and attachments, and `argv` restarts a process. | kept |
 | A12 | A grown volume has its new size on a new connection, and zeros there; limits hold. | kept: growth under moves and faults, and a limit of IOPS |
-| A13 | What INTERFACE.md lists stays as it is. | kept: 315 checks of its calls, statuses and fields. The changelog lists what differs from 0.1.0 |
+| A13 | The agreed commands, calls and fields stay as they are. | kept: 315 checks of its calls, statuses and fields. The changelog lists what differs from 0.1.0 |
 
 ## Snapshots and clones
 

@@ -1,5 +1,7 @@
 # The 134 promises, against a record of 0.2.0 (2786687e)
 
+**Status:** true of 0.2.0, and not kept up since.
+
 The verdicts are model-labelled, by a tester who had not written the code. Most of the bugs named here have since been fixed.
 
 **74 kept** (18 of them checked only in part), **46 broken** (11 of them only by a known bug that was not shown again here), **14 not checked.**
@@ -8,7 +10,7 @@ The verdicts are model-labelled, by a tester who had not written the code. Most 
   1,192 moves, 633 aborts, 900 snapshots and 175 backups judged.
 - **Faults:** 2,178: 797 down, 677 paused, 489 cut, 84 reboot, 54 lost catalog, 38 hollow, 30 sick drive, 7 no room, 1 delayed drives, 1 lossy. "Hollow" is an emptied, old or rotten disk. Most pauses lasted 50 ms.
 - **Known cases:** 33 were run, without their controls: all show their bug. "(run)" marks those, and T7 and T9, which recheck showed.
-- **Limits:** at most 7 nodes, data in memory, mostly one seed of each scenario. "See" names another tester's find, which I did not check or count.
+- **Limits:** at most 7 nodes, data in memory, mostly one seed of each scenario. "See" names another tester's find, which this tester did not check or count.
 - **The checker** is not in this repository. Its new parts, `estate` and `op-…`, check as they go, and have no doctored records.
   B9's exception has four doctored records now, and the judge fails each. "Checks" counts the new code's assertions; the judge goes over every request of the VMs.
 

@@ -1,5 +1,7 @@
 # The random runs against a model, and seed 33
 
+**Status:** a record of earlier builds.
+
 The review that made the list of bugs left five scripts that make random calls and faults on real processes, and check each answer against a model. They are not part of this project.
 
 ## Five new seeds each

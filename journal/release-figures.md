@@ -2,7 +2,7 @@
 
 ## Status
 
-Current. [Performance](../docs/PERFORMANCE.md) is drawn from these runs.
+True of 0.2.0. [Performance](../docs/PERFORMANCE.md) has today's figures.
 
 ## Problem
 

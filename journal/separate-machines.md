@@ -1,5 +1,7 @@
 # On separate machines
 
+**Status:** a record of earlier builds.
+
 Killing a process leaves the page cache alone, and namespaces share one clock. So we installed
 Baton on twelve virtual machines, and took away their power, their links and the machines themselves.
 

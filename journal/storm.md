@@ -1,5 +1,7 @@
 # The storm: no target change, even when CPU is short
 
+**Status:** current.
+
 **Problem.** `storm.toml` changed 4,006 targets on a contended machine, although its glitch touches no
 node. The report did not say why. It now gives each node's changes with their reasons, and
 `workloads/storms/` has the same counts with little data. Those showed two causes. That the 4,006 had

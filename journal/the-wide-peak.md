@@ -1,6 +1,6 @@
 # Why the wide peak falls behind
 
-**Status:** current. Two causes are mended. **No run since has had much CPU stolen, so T41 stays open.**
+**Status:** current. Two causes are mended. [T41](bugs/T41-half-the-cpu-at-the-peak.md) has the third, which was found later.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # H143: a source that dies in a migration can't be detached first
 
+**Status:** fixed from version 21 if the guest has not arrived. The rest is [a limit](../../docs/LIMITS.md#waiting).
+
 ## How it showed
 
 A tester of Cinder killed a source that had written during a live migration. Its attachment's deletion got 503 (O12).

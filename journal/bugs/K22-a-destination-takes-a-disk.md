@@ -1,5 +1,7 @@
 # K22: a hostile destination took a disk from the source of an aborted migration
 
+**Status:** fixed for migrations that begin at version 20 or later, and open for older ones.
+
 ## How it showed
 
 The review of 0.2.0 found it by reading. On real processes, a destination claimed a VM's second disk and not its lead. The abort got 200, and the source's next write to that disk got EPERM (P5).
