@@ -10,11 +10,15 @@ use crate::remote::{Remote, if_found};
 const EXAMPLES: &str = "\
 Examples:
   baton attachment create db --host h1 db-root db-data
+  baton attachment list
   baton attachment show db
   qemu-system-x86_64 -m 4G $(baton attachment show db --only qemu)
   baton attachment add-disk db db-logs
+  baton attachment remove-disk db db-logs
   baton attachment delete db
-  baton attachment move-in web --host h1 --allow-pause";
+  baton attachment move-in web --host h1 --allow-pause
+  baton attachment connect app app-root boot-1 --host h1
+  baton attachment disconnect app-root boot-1";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

@@ -11,7 +11,8 @@ const EXAMPLES: &str = "\
 Examples:
   baton catalog rebuild --dry-run
   baton catalog rebuild
-  baton catalog rebuild --expel n4,n7";
+  baton catalog rebuild --expel n4,n7      # if those two are gone for good
+  baton catalog trust      # if the nodes are gone, and this controller was not restored";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

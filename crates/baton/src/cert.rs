@@ -17,7 +17,10 @@ Examples:
   baton cert authority | tee ca.pem
   baton cert metrics-token | tee /etc/prometheus/baton-token
   baton cert replace-authority
-  baton cert revoke host h7";
+  baton cert revoke host h7
+  baton cert revoked
+  baton cert issue node n4 --authority /var/lib/baton/credentials/control --out n4
+  baton cert etcd";
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a forced replacement waits for the members that are running.

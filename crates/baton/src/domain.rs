@@ -7,14 +7,17 @@ use crate::node;
 use crate::output::Output;
 use crate::remote::Remote;
 
-const EXAMPLES: &str = "\
-Examples:
-  baton rack drain r2 --window 1h      # then restart its nodes, and
-  baton rack undrain r2
-  baton zone can-stop hall-a";
+/// For the subcommand `kind`, which is `rack` or `zone`.
+pub fn examples(kind: &str, name: &str) -> String {
+    format!(
+        "Examples:
+  baton {kind} can-stop {name}
+  baton {kind} drain {name} --window 1h      # before its nodes restart
+  baton {kind} undrain {name}                # once they are back"
+    )
+}
 
 #[derive(clap::Args)]
-#[command(after_help = EXAMPLES)]
 pub struct Domains {
     #[command(subcommand)]
     verb: Verb,

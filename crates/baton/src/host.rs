@@ -16,11 +16,14 @@ use crate::role;
 
 const EXAMPLES: &str = "\
 Examples:
-  baton host run --config /etc/baton/host.toml
-  baton host restart --config /etc/baton/host.toml
   baton host list
+  baton host show h1
+  baton host maintenance h1 on
+  baton host evacuate h1 h2 --to h3,h4 --parallel 4 -- --auto-converge
   baton host resume h1 h2
-  baton host evacuate h1 h2 --to h3,h4 --parallel 4 -- --auto-converge";
+  baton host check --config /etc/baton/host.toml
+  baton host run --config /etc/baton/host.toml
+  baton host restart --config /etc/baton/host.toml";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

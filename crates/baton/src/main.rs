@@ -15,6 +15,7 @@ mod draft;
 mod drive;
 mod error;
 mod evacuation;
+mod examples;
 mod filler;
 mod foreign;
 mod guest;
@@ -73,6 +74,11 @@ Exit codes:
   3 not found    4 conflicts with what is there  5 not allowed
   6 no room      7 no answer yet: safe to repeat";
 
+const CONTROL_EXAMPLES: &str = "\
+Examples:
+  baton control check --config /etc/baton/control.toml
+  baton control run --config /etc/baton/control.toml";
+
 #[derive(Parser)]
 #[command(name = "baton", version, about, after_help = EXAMPLES)]
 struct Cli {
@@ -114,9 +120,11 @@ enum Command {
     Migration(migration::Migrations),
     /// Run, inspect, drain and remove storage nodes
     Node(node::Nodes),
-    /// Drain and undrain all the nodes of a rack
+    /// Drain all the nodes of a rack, or ask whether they can stop
+    #[command(after_help = domain::examples("rack", "r2"))]
     Rack(domain::Domains),
-    /// Drain and undrain all the nodes of a zone
+    /// Drain all the nodes of a zone, or ask whether they can stop
+    #[command(after_help = domain::examples("zone", "hall-a"))]
     Zone(domain::Domains),
     /// Show or change the pace of repair and balancing, for all controllers
     Upkeep(upkeep::Upkeep),
@@ -131,10 +139,7 @@ enum Command {
     #[command(hide = true)]
     Redial(guest::Redial),
     /// Run a controller
-    #[command(
-        subcommand,
-        after_help = "Example:\n  baton control run --config /etc/baton/control.toml"
-    )]
+    #[command(subcommand, after_help = CONTROL_EXAMPLES)]
     Control(role::Verb),
     /// List and revoke members' certificates, and replace the cluster's authority
     Cert(cert::Certs),
@@ -152,13 +157,17 @@ enum Command {
 
 fn main() -> ExitCode {
     make_room_for_descriptors();
-    let mut grammar = Cli::command();
+    let mut grammar = grammar();
     let given = grammar.get_matches_mut();
     let cli = Cli::from_arg_matches(&given).unwrap_or_else(|error| error.exit());
     match local_paths::check(&grammar, &given).and_then(|()| run(cli.command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => error.report(),
     }
+}
+
+fn grammar() -> clap::Command {
+    examples::hand_down(Cli::command())
 }
 
 /// If either step is refused, the process may still fit, and says so if it doesn't.
@@ -204,30 +213,11 @@ fn run(command: Command) -> Result<(), Error> {
         Command::Upgrade(upgrade) => upgrade.run(),
         Command::Completions { shell } => {
             let mut script = Vec::new();
-            clap_complete::generate(shell, &mut Cli::command(), "baton", &mut script);
+            clap_complete::generate(shell, &mut grammar(), "baton", &mut script);
             output::print(String::from_utf8_lossy(&script).trim_end())
         }
         Command::Manual { folder } => std::fs::create_dir_all(&folder)
-            .and_then(|()| clap_mangen::generate_to(Cli::command(), &folder))
+            .and_then(|()| clap_mangen::generate_to(grammar(), &folder))
             .map_err(Error::file(&folder)),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_command_has_examples_and_they_parse() {
-        let cli = Cli::command();
-        cli.clone().debug_assert();
-        for command in cli.get_subcommands().chain([&cli]) {
-            let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
-            assert!(help.contains("baton "), "`{command}` has no example");
-            for example in help.lines().filter(|line| line.starts_with("  baton ")) {
-                let words = example.split_whitespace().take_while(|word| !"&|#".contains(word));
-                Cli::try_parse_from(words).unwrap_or_else(|error| panic!("{example}: {error}"));
-            }
-        }
     }
 }

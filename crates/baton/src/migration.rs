@@ -13,10 +13,12 @@ ownership, once the source's libvirt says that the guest has left. Without libvi
 writes wait for `switch` or `finish`, unless you start it paused and give --no-hold-writes.
 
 Examples:
-  baton migration begin move-7 --attachment db --to h2 --no-hold-writes
+  baton migration begin move-7 --attachment db --to h2
   baton migration show move-7 --only qemu
-  baton migration finish move-7
-  baton migration abort move-7";
+  baton migration list
+  baton migration switch move-7      # once the guest has stopped at its source
+  baton migration finish move-7      # if the guest has moved
+  baton migration abort move-7       # if it has stayed at its source";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

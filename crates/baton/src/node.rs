@@ -19,15 +19,22 @@ const START_TIME: Duration = Duration::from_secs(120);
 
 const EXAMPLES: &str = "\
 Examples:
-  baton node run --config /etc/baton/node.toml
   baton node list
+  baton node show n4
   baton node can-stop n1 n4
-  baton node drain n4      # then restart it, and
-  baton node undrain n4
-  baton node remove n4     # then switch it off for good
+  baton node drain n4        # before it restarts
+  baton node undrain n4      # once it is back
+  baton node remove n4       # before it is switched off for good
+  baton node expel n4 --revoke      # if it is gone for good, and volumes wait for it
+  baton node trust-disks     # only says what it would risk
+  baton node drive list n4
   baton node drive add n4 /dev/disk/by-id/nvme-NEW
-  baton node drive drain n4 /dev/disk/by-id/nvme-OLD      # and then
-  baton node drive remove n4 /dev/disk/by-id/nvme-OLD";
+  baton node drive drain n4 /dev/disk/by-id/nvme-OLD
+  baton node drive undrain n4 /dev/disk/by-id/nvme-OLD
+  baton node drive remove n4 /dev/disk/by-id/nvme-OLD
+  baton node drive write-off n4 --accept-data-loss      # if the drive can't be brought back
+  baton node check --config /etc/baton/node.toml
+  baton node run --config /etc/baton/node.toml";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

@@ -15,7 +15,7 @@ type Outcome<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
-    /// Run one in the foreground
+    /// Run the process in the foreground, until it is stopped
     Run {
         /// Its settings, in TOML; deploy/config has an example for each role
         #[arg(long, value_name = "FILE")]

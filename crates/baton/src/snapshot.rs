@@ -15,13 +15,17 @@ const EXAMPLES: &str = "\
 Examples:
   baton snapshot create monday --attachment db
   baton snapshot create base debian-12
+  baton snapshot list --by-space
+  baton snapshot show monday
   baton volume create web-root --from base --size 20G
   baton snapshot export tuesday --host h1 --since monday
+  baton snapshot unexport tuesday --host h1
   baton snapshot backup monday /backups/db --host h1
   baton snapshot backup tuesday /backups/db --host h1 --since monday
   baton snapshot verify /backups/db/db-data@tuesday.qcow2
   baton volume import restored /backups/db/db-data@tuesday.qcow2 --host h1
-  baton volume revert db-data --to monday";
+  baton volume revert db-data --to monday
+  baton snapshot delete monday";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

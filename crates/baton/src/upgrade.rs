@@ -14,7 +14,7 @@ const EXAMPLES: &str = "\
 Examples:
   baton upgrade status
   baton upgrade finalise
-  baton upgrade finalise --without n3";
+  baton upgrade finalise --without n3      # if n3 is dead";
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A member that is connected hears of a finalisation within a second.

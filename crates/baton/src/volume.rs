@@ -14,11 +14,24 @@ const EXAMPLES: &str = "\
 Examples:
   baton volume create db-data --size 500G
   baton volume create db-test --from monday/db-data
+  baton volume move db-logs --beside db-data
+  baton volume list db
   baton volume show db-data
+  baton volume history db-data
   baton volume grow db-data --size 1T --domain db
   baton volume limit db-data --iops 5000 --bandwidth 200M
+  baton volume revert db-data --to monday
   baton volume import web-root debian.qcow2 --host h1
-  baton volume export web-root backup.qcow2 --host h1";
+  baton volume export web-root backup.qcow2 --host h1
+  baton volume delete db-test
+
+For repairs, which RECOVERY.md explains:
+  baton volume copies db-data
+  baton volume salvage db-data        # only says what would be lost
+  baton volume write-off db-data      # only says what would be lost
+  baton volume discard db-data
+  baton volume finish web-root
+  baton volume republish db-data --host h1 --epoch 1";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -31,7 +44,7 @@ pub struct Volumes {
 
 #[derive(clap::Subcommand)]
 enum Verb {
-    /// Create a thin volume, with three replicas in three racks
+    /// Create a thin volume, with three replicas in three racks or zones
     Create {
         name: String,
         /// A multiple of 512 bytes, such as 20G [default for a clone: its snapshot's]

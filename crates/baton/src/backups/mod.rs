@@ -41,9 +41,11 @@ Examples:
   baton backup verify db
   baton backup restore db --host h1 --prefix restored-
   baton backup prune db --keep-daily 7 --keep-weekly 4
+  baton backup delete db 20270110T092751.010Z-153462
   baton backup schedule --all --every 1d --keep-daily 7
   baton backup serve --host h1
-  baton backup status";
+  baton backup status
+  baton backup unschedule --all";
 
 const READS_AT_ONCE: usize = 16;
 

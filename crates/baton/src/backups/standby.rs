@@ -40,7 +40,8 @@ Examples:
   baton standby follow db --host h1 --repository s3://backups/site-a
   baton standby list
   baton standby promote db
-  baton attachment create db --host h1 db-root db-data";
+  baton attachment create db --host h1 db-root db-data
+  baton standby delete db";
 
 /// How often [`Turn::apply`] changes the record.
 const SAVES_PER_UPDATE: usize = 3;
