@@ -45,6 +45,7 @@ def parse_options():
     add("--heavy", action="store_true", help="add six busy VMs, a tenant and more faults")
     add("--fill-mib", type=int, default=1024, help="the image that --heavy copies in first")
     add("--vms", type=int, default=6)
+    add("--vhost-vms", type=int, default=2, help="more VMs, whose disks are vhost-user-blk")
     add("--think-ms", type=float, default=30, help="mean pause after a request (default: 30)")
     add("--nodes", type=int, default=4)
     add("--zones", action="store_true",

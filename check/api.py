@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
-NO_ANSWER = 0
+NO_ANSWER, NO_ROOM = 0, 507
 ATTEMPT_S = 10
 PATIENCE_S = 120
 

@@ -62,6 +62,14 @@ class Process:
         self._pid = self._child.pid
         self._pidfd, self.should_run = os.pidfd_open(self._pid), True
 
+    async def hand_over(self) -> str | None:
+        """Has an agent pass its connections to a new process. Returns why it did not."""
+        config = self._argv[self._argv.index("--config") + 1]
+        done = await asyncio.to_thread(
+            subprocess.run, [self._argv[0], "host", "restart", "--config", config],
+            capture_output=True, text=True)
+        return f"exit {done.returncode}: {done.stderr}" if done.returncode else None
+
     def last_words(self):
         return self._log.read_text(errors="replace").splitlines()[-1:]
 

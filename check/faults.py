@@ -21,7 +21,8 @@ FAULTS = {}
 CRASHES = ("restart-node", "restart-node", "kill-all-nodes", "kill-everything")
 # Most of these are long, and would crowd the others out of a short run.
 SECOND_DECK = ("empty-every-disk", "terminate-node", "replace-authority", "spoil-snapshots",
-               "empty-catalog", "old-catalog", "lose-catalog-and-node", "lose-catalog-and-agent")
+               "empty-catalog", "old-catalog", "lose-catalog-and-node", "lose-catalog-and-agent",
+               "hand-over-agents", "hand-over-in-outage", "crash-in-handover")
 FILLING = ("fill-device", "fill-device-and-kill-node", "fill-two-devices", "move-while-full")
 HEAVY_ONLY = ("lossy-node", "stutter-node", "narrow-link", "lose-file", "shorten-file",
               "fill-device", "fill-device-and-kill-node", "fill-two-devices", "miss-creation",
@@ -167,23 +168,29 @@ class Nemesis(Means):
     @fault(1)
     async def drain_zone(self) -> list[Process]:
         path = f"/zones/{(nodes := self._zone())[0].zone}"
-        status, _ = await self._api.call("POST", f"{path}/drain")
-        if status != 409:  # It may not yet have heard that all is healthy again.
-            await self._hold(self._killed(nodes))
+        await self._watch.drain_all(path, {node.name for node in nodes})
+        await self._hold(self._killed(nodes))
         await self._api.require("POST", f"{path}/undrain")
         return nodes
 
     @fault(None)
     async def destroy_zone_in_move(self) -> list[Process]:
         """A node's replicas are being moved away, as every disk of some zone is emptied."""
-        leaving, lost = self._rng.choice(self._spares()), self._zone()
+        holders = await self._watch.nodes()
+        if not (spares := [node for node in self._spares() if node.name in holders]):
+            raise RuntimeError("no zone has a node to spare")
+        leaving, lost = self._rng.choice(spares), self._zone()
         await self._api.require("POST", f"/nodes/{leaving.name}/remove")
+        await self._watch.wait_moving(leaving.name)
         await sleep(self._rng.uniform(0, 0.3))
         async with self._killed(lost):
-            await self._api.require("POST", f"/nodes/{leaving.name}/undrain")
+            status, said = await self._api.call("POST", f"/nodes/{leaving.name}/undrain")
+            assert status in (200, 409), said
             for node in lost:
                 await to_thread(node.empty_disk)
             await sleep(self._rng.choice((1, LONG_S)))
+        if status == 409:  # Its last replica had just left.
+            await self._join_anew(leaving)
         return [leaving, *lost]
 
     # Disks.
@@ -346,13 +353,16 @@ class Nemesis(Means):
         async with self._killed([self._rng.choice(spares)]) as (node,):
             await self._api.require("POST", f"/nodes/{node.name}/remove")
             await self._settle()
+        await self._join_anew(node)
+        return [node]
+
+    async def _join_anew(self, node: Process) -> None:
         await self._watch.wait_removed(node.name)
         await sleep(GLITCH_S)
         async with self._killed([node]):
             invitation = await self._api.require(
                 "POST", "/invitations", {"name": node.name, "roles": ["node"], "again": True})
             await to_thread(node.join_anew, invitation["token"])
-        return [node]
 
     @fault(1)
     async def outlast_grace(self):
@@ -380,6 +390,37 @@ class Nemesis(Means):
         await self._watch.wait_retired(old)
         await sleep(LONG_S)
         return []
+
+    @fault(0)
+    async def hand_over_agents(self) -> list[Process]:
+        """That is no outage: every connection stays open, and every request is answered."""
+        for host in self._rng.choices(self._hosts, k=12):
+            await self._hand_over(host)
+            await sleep(self._rng.random() ** 3)
+        return self._hosts
+
+    @fault(None)
+    async def hand_over_in_outage(self) -> list[Process]:
+        """What the agents have sent waits in two paused nodes, and arrives after the handover."""
+        async with asyncio.TaskGroup() as tasks:
+            with self._outage():
+                async with self._paused(self._one_of_each_rack()[:2]) as nodes:
+                    await sleep(self._rng.random())
+                    for host in self._hosts:
+                        tasks.create_task(self._hand_over(host))
+                    await sleep(self._rng.uniform(0, 2))
+        return [*nodes, *self._hosts]
+
+    @fault(0)
+    async def crash_in_handover(self) -> list[Process]:
+        for host in self._hosts:
+            handover = asyncio.create_task(host.hand_over())
+            await sleep(0.2 * self._rng.random() ** 2)
+            with self._outage([host]):
+                await self._hold(self._killed([host]), 0)
+            await handover
+            await sleep(1)
+        return self._hosts
 
     @fault(0)
     async def spoil_snapshots(self):

@@ -6,7 +6,7 @@ import itertools
 import os
 import random
 
-from . import nbd, payload
+from . import nbd, payload, vhost
 from .loads import LARGEST_REQUEST
 from .payload import SECTOR
 
@@ -29,7 +29,7 @@ class Guest:
         self._rng = random.Random(vm.rng.random())
         self._pace = vm.load.pace(vm.think_s, self._rng)
         self._turnstile = asyncio.Lock() if vm.load.is_serial else contextlib.nullcontext()
-        self._is_running = True
+        self._is_running, self._connections = True, {}
         self.task = None
 
     def start(self):
@@ -38,6 +38,13 @@ class Guest:
     def stop(self):
         """Sends nothing more. `task` ends once all that was sent has been answered."""
         self._is_running = False
+
+    def lose(self) -> None:
+        """Stops one that has lost its disks. vhost-user-blk never answers it, so it is destroyed."""
+        self.stop()
+        if self._vm.load.is_vhost:
+            for connection in self._connections.values():
+                connection.close()
 
     async def sweep(self, op, sectors=None):
         """Writes or reads every disk from end to end, in the largest requests there are."""
@@ -50,20 +57,23 @@ class Guest:
                 connection.close()
 
     async def _run(self):
-        await asyncio.gather(*map(self._use, self._vm.disks * CONNECTIONS_PER_DISK))
+        connections = 1 if self._vm.load.is_vhost else CONNECTIONS_PER_DISK
+        await asyncio.gather(*map(self._use, self._vm.disks * connections))
 
     async def _use(self, disk):
         while self._is_running and (connection := await self._connect(disk)):
+            self._connections[disk.name] = connection
             await asyncio.gather(
                 *(self._work(connection, disk) for _ in range(self._vm.load.depth)))
             connection.close()
 
     async def _connect(self, disk):
         start, connection = self._recorder.now(), None
+        connect = vhost.connect if self._vm.load.is_vhost else nbd.connect
         while self._is_running and not connection and self._recorder.now() < start + PATIENCE_S:
             try:
-                connection = await asyncio.wait_for(
-                    nbd.connect(self.exports[disk.name]), PATIENCE_S)
+                async with asyncio.timeout(PATIENCE_S):
+                    connection = await connect(self.exports[disk.name])
             except TimeoutError:
                 break
             if not connection:

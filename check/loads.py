@@ -16,7 +16,7 @@ class Disk:
 
     Keeping those few makes requests collide, and keeps a long record quick to judge. The front has
     pieces smaller than a block and takes most requests. The back is seldom written, so its data
-    must outlive many faults.
+    must outlive many faults. Most end within a block.
     """
 
     def __init__(self, name, rng):
@@ -29,11 +29,13 @@ class Disk:
         pieces.append(8 - sum(pieces) % 8)
         pieces += [rng.choice((8, 8, 16, 32, 128)) for _ in range(48)]
         pieces += [rng.choice((7, 64, 255, 256, 512, 1024)) for _ in range(48)]
-        return [*pieces, 8 - sum(pieces) % 8]
+        return [*pieces, 8 - sum(pieces) % 8, rng.choice((1, 3, 7, 8))]
 
     def pick(self, op, rng):
         """Returns (first sector, sectors)."""
         pieces = len(self._edges) - 1
+        if rng.random() < 0.02:
+            return self._range(pieces - rng.randint(1, 2), pieces)
         reach = pieces if rng.random() < (0.3 if op == "read" else 0.02) else rng.choice((12, 96))
         first = rng.randrange(reach)
         span = rng.randint(8, 32) if rng.random() < 0.05 else rng.randint(1, 4)
@@ -158,6 +160,7 @@ class Load:
     mib_s: float = 0
     stays_s: tuple = (0, 1, 3, 8, 20)  # Between migrations.
     is_serial: bool = False  # A guest has one request in flight, on each of its disks in turn.
+    is_vhost: bool = False  # Its disks are vhost-user-blk, with one queue for the two connections.
 
     def pace(self, think_s, rng):
         return Bursts(self, rng) if self.iops else Thinking(think_s, rng)
@@ -168,6 +171,7 @@ def _mix(read, write, trim, zero, flush):
 
 
 LIGHT = Load("light", Disk, 2, _mix(45, 45, 4, 4, 2), stays_s=(0, 0.3, 1, 2, 6))
+VHOST = Load("vhost", Disk, 6, _mix(45, 45, 5, 5, 0), stays_s=LIGHT.stays_s, is_vhost=True)
 RELAY = Load("relay", Ring, 1, _mix(0, 1, 0, 0, 0), stays_s=(0, 0.1, 0.3, 1), is_serial=True)
 TRIMMER = Load("trimmer", Disk, 4, _mix(25, 45, 15, 15, 0), stays_s=(0, 0.05, 0.2, 0.5))
 BULK = Load("bulk", Image, 2, _mix(10, 90, 0, 0, 0), iops=1000, mib_s=64)

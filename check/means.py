@@ -136,6 +136,10 @@ class Means:
                 await self._hold(self._killed([host]), 0)
             await sleep(self._rng.uniform(1, 3))
 
+    async def _hand_over(self, host: Process) -> None:
+        if problem := await host.hand_over():
+            self._recorder.add("unhealed", name=host.name, problem=problem)
+
     async def _lose_catalog(self, is_restored, absent=()):
         """The `absent` die just before the rebuild, which waits for any node among them. Sometimes
         the controller dies in it."""

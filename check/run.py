@@ -7,7 +7,7 @@ from .apart import VmApart
 from .faults import CRASHES, FILLING, Nemesis
 from .fill import Fill
 from .judge import aims
-from .loads import HEAVY, LIGHT, RELAY
+from .loads import HEAVY, LIGHT, RELAY, VHOST
 from .snapshots import Album
 from .tenant import Tenant
 from .vm import Vm, detach_and_delete
@@ -30,17 +30,21 @@ async def run(options, api, recorder, cluster=None):
         vms += [VmApart(f"{prefix}-{load.name}{index}", load, 2, hosts,
                         random.Random(f"{options.seed}/heavy/{index}"), **shared)
                 for index, load in enumerate(HEAVY if options.heavy else ())]
-        has_room = not set(FILLING) & set(options.faults)  # With a snapshot, even a trim needs it.
-        relays = [VmApart(f"{prefix}-relay", RELAY, 3, hosts,
-                          random.Random(f"{options.seed}/relay"), **shared)] if has_room else []
-        vms += relays
+        vhosts = [Vm(f"{prefix}-vhost{index}", VHOST, 2, hosts,
+                     random.Random(f"{options.seed}/vhost/{index}"), **shared)
+                  for index in range(options.vhost_vms)]
+        relay = VmApart(f"{prefix}-relay", RELAY, 3, hosts,
+                        random.Random(f"{options.seed}/relay"), **shared)
+        vms += [*vhosts, relay]
         await asyncio.gather(*(vm.boot() for vm in vms))
         watch = Watch(api, recorder, [disk.name for vm in vms for disk in vm.disks], tenants)
         tasks.create_task(watch.run(stopping))
         for vm in vms + [Tenant(name, hosts, random.Random(name), **shared) for name in tenants]:
             tasks.create_task(vm.run(stopping))
-        pictured = vms[:options.vms // 2] if has_room else []  # Having none is another path.
-        albums = [Album(vm, hosts, random.Random(vm.name), api, watch) for vm in pictured]
+        pictured = vms[:options.vms // 2] + vhosts[::2]  # Having none is another path.
+        has_room = not set(FILLING) & set(options.faults)  # A clone can't fill without it.
+        albums = [Album(vm, hosts, random.Random(vm.name), api, watch if has_room else None)
+                  for vm in pictured]
         for album in albums:
             tasks.create_task(album.run(stopping))
 
@@ -61,7 +65,7 @@ async def run(options, api, recorder, cluster=None):
     await watch.note_histories()
     if options.heavy:
         await _read_from_each_replica(vms + albums, api, watch, recorder, rounds=2)
-    await asyncio.gather(*(each.clear() for each in albums + relays))
+    await asyncio.gather(*(each.clear() for each in (*albums, relay)))
     if cluster:
         await watch.wait_no_snapshots()
 

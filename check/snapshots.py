@@ -6,8 +6,9 @@ import itertools
 from types import SimpleNamespace
 
 from . import nbd
-from .api import PATIENCE_S, is_final
+from .api import NO_ROOM, PATIENCE_S, is_final
 from .guest import Guest
+from .loads import LIGHT
 from .payload import SECTOR
 
 KEPT = 4
@@ -18,7 +19,7 @@ class Viewing:
 
     def __init__(self, name, vm, snapshot, way, host, exports, rng):
         self.name, self.rng = name, rng
-        self.load, self.think_s, self.recorder = vm.load, vm.think_s, vm.recorder
+        self.load, self.think_s, self.recorder = LIGHT, vm.think_s, vm.recorder
         self.disks = [SimpleNamespace(name=f"{name}/{disk.name}", sectors=disk.sectors)
                       for disk in vm.disks if disk.name in exports]
         self.recorder.add("turn", vm=name, turn=0, host=host, style="attach")
@@ -66,6 +67,10 @@ class Album:
                 await self._api.require("DELETE", f"/snapshots/{name}")
             else:
                 self._doubtful[name] = start
+            return None
+        if status == NO_ROOM:  # The judge knows if that was so.
+            self._recorder.add("refused_snapshot", name=name, start=start, end=self._recorder.now())
+            await asyncio.sleep(0.5)
             return None
         if not self._note(name, start, status, answer):
             return None

@@ -7,13 +7,12 @@ shows anything of a deleted one fails, and so does a guest that writes after its
 import asyncio
 import itertools
 
-from .api import PATIENCE_S
+from .api import NO_ROOM, PATIENCE_S
 from .guest import Guest
 from .loads import LIGHT, Disk
 from .payload import SECTOR
 
-FIRST_SECTORS = 1024
-NO_ROOM = 507
+FIRST_SECTORS = 1021  # It grows from within a block.
 
 
 class Tenant:

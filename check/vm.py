@@ -20,8 +20,9 @@ async def create_and_attach(vm, host, api):
         vm.recorder.add("created", name=disk.name, id=volume["id"])
         vm.recorder.add("volume", name=disk.name, sectors=disk.sectors)
     attachment = await api.require("POST", "/attachments", {
-        "name": vm.name, "host": host, "volumes": [disk.name for disk in vm.disks]})
-    vm.recorder.add("turn", vm=vm.name, turn=0, host=host, style="attach")
+        "name": vm.name, "host": host, "volumes": [disk.name for disk in vm.disks],
+        "front_end": "vhost-user-blk" if vm.load.is_vhost else "nbd"})
+    vm.recorder.add("turn", vm=vm.name, turn=0, host=host, style="attach", is_vhost=vm.load.is_vhost)
     return Guest(vm, 0, attachment["exports"])
 
 
@@ -98,7 +99,8 @@ class Vm:
         to = self._last_host if goes_back else self.rng.choice(others)
         self._newest_turn, self._to = self._newest_turn + 1, to
         self.recorder.add("turn", vm=self.name, turn=self._newest_turn, host=to,
-                          style=style.__name__.lstrip("_"), held_by=self._host if is_held else None)
+                          style=style.__name__.lstrip("_"), held_by=self._host if is_held else None,
+                          is_vhost=self.load.is_vhost)
         if style == self._idle:
             await self.halt()
         body = {"id": self._migration(), "attachment": self.name, "to": to}
@@ -120,7 +122,7 @@ class Vm:
             self._last_host, self._host = self._host, to
             self._owning_turn, self._exports = self._newest_turn, begun["exports"]
         # The loser lingers, often into the next move, which may be back to its own host.
-        asyncio.get_running_loop().call_later(self.rng.uniform(0, 4), loser.stop)
+        asyncio.get_running_loop().call_later(self.rng.uniform(0, 4), loser.lose)
         await self._look()
 
     # The ways to migrate. Each returns whether it aborted the migration.

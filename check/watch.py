@@ -1,6 +1,7 @@
 """Records what the API says of each volume's target, owner and health."""
 
 import asyncio
+from typing import Any
 
 RECOVERY_S = 60
 
@@ -40,6 +41,19 @@ class Watch:
     async def wait_removed(self, node: str) -> None:
         await self._wait_for("unhealed", f"/nodes/{node}", lambda said: said["mode"] == "removed")
 
+    async def wait_moving(self, node: str) -> None:
+        """Returns as soon as one of this node's replicas has a successor, or has gone."""
+        def stays(view: dict[str, Any]) -> bool:
+            replicas = [replica["node"] for replica in view.get("replicas", ())]
+            return node in replicas and len(replicas) == 3
+
+        start = self._recorder.now()
+        names = [name for name, view in (await self._look_at_all()).items() if stays(view)]
+        while names and all(map(stays, await asyncio.gather(*map(self._look, names)))):
+            if self._recorder.now() > start + RECOVERY_S:
+                raise RuntimeError(f"no replica began to leave {node}")
+            await asyncio.sleep(0.02)
+
     async def wait_no_snapshots(self):
         await self._wait_for("leftovers", "/snapshots", lambda page: not page["items"])
         await self._wait_for("leftovers", "/status", lambda status: not status["snapshots"])
@@ -57,17 +71,20 @@ class Watch:
         return sorted({replica["node"] for view in views for replica in view["replicas"]})
 
     async def drain(self, node):
-        """Returns each volume's target, once none is this node."""
+        return await self.drain_all(f"/nodes/{node}", {node})
+
+    async def drain_all(self, path: str, nodes: set[str]) -> dict[str, str]:
+        """Returns each volume's target, once none is among these nodes."""
         start = self._recorder.now()
         while True:
             # It is refused until the controller has heard that all is healthy.
-            status, _ = await self._api.call("POST", f"/nodes/{node}/drain")
+            status, _ = await self._api.call("POST", f"{path}/drain")
             targets = {name: view.get("target")
                        for name, view in (await self._look_at_all()).items()}
-            if status < 300 and not {node, None} & set(targets.values()):
+            if status < 300 and not {*nodes, None} & set(targets.values()):
                 return targets
             if self._recorder.now() > start + RECOVERY_S:
-                raise RuntimeError(f"draining {node} gave {status}, and these targets: {targets}")
+                raise RuntimeError(f"draining {path} gave {status}, and these targets: {targets}")
             await asyncio.sleep(0.2)
 
     async def pile_targets(self, node):

@@ -23,13 +23,16 @@ def _answers(record, turns):
                 yield ONE_OWNER, f"{show(io)} was sent after the switch at {turn.fenced:.4f} s"
             elif io.op in CHANGES and turn.needs_call and io.end < turn.switch_sent:
                 yield ONE_OWNER, f"{show(io)} was not held, though the source had not let go"
-        elif not _may_fail(io, turn, record["outage"]) and not _lacked_room(io, record["no_room"]):
+        elif not _may_fail(io, turn, record["outage"]) and (
+                turn.is_vhost or not _lacked_room(io, record["no_room"])):
             yield NO_ERRORS, show(io)
 
 
 def _may_fail(io, turn, outages):
     if io.op == "connect" or io.result == "unanswered":
         return True  # These are judged by how long they took.
+    if turn.is_vhost:  # Its connection outlives its agent.
+        return io.result == "closed" and io.end >= turn.may_be_fenced
     if io.result == "closed" and any(
             outage.host == turn.host and outage.start <= io.end and io.start <= outage.end + 1
             for outage in outages):

@@ -2,6 +2,7 @@
 
 import re
 from collections import defaultdict
+from collections.abc import Iterator
 from operator import attrgetter
 from types import SimpleNamespace
 
@@ -52,9 +53,14 @@ def stalls(record, turns):
              for turn in turns if turn.held_by}
     for io in record["io"]:
         turn, held = turns.of(io), holds.get((io.vm, io.turn), [])
-        # An export that has been fenced needn't come back.
-        end = min(io.end, turn.may_be_fenced) if io.op == "connect" else io.end
-        held = [it for it in held if it.end > io.start and _is_held(io, changes[io.vm, io.turn])]
+        # An export that has been fenced needn't come back, and a vhost-user-blk one doesn't answer.
+        needs_no_answer = io.op == "connect" or turn.is_vhost and io.result == "closed"
+        end = min(io.end, turn.may_be_fenced) if needs_no_answer else io.end
+        its_changes = changes[io.vm, io.turn]
+        held = [it for it in held if it.end > io.start and _is_held(io, turn, its_changes)]
+        if turn.is_vhost:
+            held += [it for it in record["no_room"] if it.end > io.start and it.start < end
+                     and any(change.op != "trim" for change in _ahead(io, its_changes))]
         yield io, _time_outside(io.start, end, outages[turn.host] + held)
 
 
@@ -72,11 +78,19 @@ def _until(end: float, spans: Entries) -> Entries:
     return [SimpleNamespace(start=it.start, end=min(it.end, end)) for it in spans if it.start < end]
 
 
-def _is_held(io: SimpleNamespace, changes: Entries) -> bool:
-    """An agent's memory is bounded, so it can't read a request that lies behind many held writes."""
-    ahead = (it.count for it in changes
-             if (it.op, it.volume) == ("write", io.volume) and it.start <= io.start < it.end)
-    return io.op in CHANGES or sum(ahead) >= BACKLOG_SECTORS
+def _is_held(io: SimpleNamespace, turn: Turn, changes: Entries) -> bool:
+    """An agent's memory is bounded, so it can't read a request that lies behind many held writes.
+
+    A vhost-user-blk queue is answered in order, so there one is enough.
+    """
+    ahead = _ahead(io, changes)
+    return io.op in CHANGES or (any(ahead) if turn.is_vhost else sum(
+        it.count for it in ahead if it.op == "write") >= BACKLOG_SECTORS)
+
+
+def _ahead(io: SimpleNamespace, changes: Entries) -> Iterator[SimpleNamespace]:
+    """Those of its disk that were unanswered as it was sent, itself included."""
+    return (it for it in changes if it.volume == io.volume and it.start <= io.start < it.end)
 
 
 def _time_outside(start, end, spans):

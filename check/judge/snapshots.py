@@ -14,6 +14,7 @@ from types import SimpleNamespace
 from ..payload import SECTOR, ZEROS
 from .data import BLOCK_SECTORS, Volume, cut_into_pieces, edges, runs
 from .promises import BITMAPS, CLONES, ONE_INSTANT, UNCHANGING, WHOLE_OR_ABSENT, show
+from .service import LIMIT_S
 from .turns import CHANGES
 
 
@@ -22,6 +23,9 @@ def violations(record, turns):
     for entry in snapshots.values():
         if not entry.ok:
             yield WHOLE_OR_ABSENT, str(entry)
+    for entry in record["refused_snapshot"]:
+        if not any(it.start <= entry.end <= it.end + LIMIT_S for it in record["no_room"]):
+            yield WHOLE_OR_ABSENT, f"two replicas had room: {entry}"
     for entry in record["leftovers"]:
         yield WHOLE_OR_ABSENT, f"all were deleted, yet: {entry}"[:1000]
     images = {}
@@ -169,7 +173,8 @@ def _unmarked(bitmap, snapshots, images, ios):
             changed.setdefault(block, io)
     size = BLOCK_SECTORS * SECTOR
     for start, end in bitmap.dirty:
-        for block in range(-(-start // size), end // size):
+        is_last = end == len(new) * SECTOR  # The volume may end within that block.
+        for block in range(-(-start // size), -(-end // size) if is_last else end // size):
             changed.pop(block, None)
     for block, why in islice(changed.items(), 1):
         yield BITMAPS, (f"{about} has {len(changed)} blocks unmarked, such as {block}: "

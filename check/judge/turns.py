@@ -14,6 +14,7 @@ class Turn:
     host: str
     style: str
     held_by: str | None = None  # The source's host, if the migration holds this turn's writes.
+    is_vhost: bool = False  # It holds a request, and its queue, in place of EPERM or ENOSPC.
     begin_sent: float = -inf
     switch_sent: float = inf  # Its first switch or finish was sent,
     switch_done: float = inf  # and the first succeeded.
@@ -45,7 +46,8 @@ class Turn:
 class Turns:
     def __init__(self, record):
         self._turns = {(entry.vm, entry.turn): Turn(entry.vm, entry.turn, entry.host, entry.style,
-                                                    getattr(entry, "held_by", None))
+                                                    getattr(entry, "held_by", None),
+                                                    getattr(entry, "is_vhost", False))
                        for entry in record["turn"]}
         for io in record["io"]:
             if io.op in CHANGES:

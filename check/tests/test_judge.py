@@ -106,6 +106,43 @@ class Holds(Story):
         self.expect()
 
 
+class Queues(Story):
+    """The same VM by vhost-user-blk."""
+
+    def setUp(self):
+        super().setUp()
+        for turn, host in enumerate(("h1", "h2")):
+            self.add("turn", vm="vm", turn=turn, host=host, style="", is_vhost=True)
+
+    def test_a_request_goes_unanswered_only_once_its_disk_may_be_fenced(self):
+        self.io("write", 3, 30, "closed")
+        self.expect(promises.TEN_SECONDS, promises.NO_ERRORS)
+        self.call("switch", 14, 15)
+        self.expect(promises.TEN_SECONDS)
+        self.call("switch", 12, 13)
+        self.expect()
+
+    def test_a_fenced_guest_gets_no_error(self):
+        self.call("switch", 3, 4)
+        self.io("write", 5, 6, "EIO")
+        self.expect(promises.NO_ERRORS)
+
+    def test_its_connection_outlives_its_agent(self):
+        self.add("outage", start=3, end=5, host="h1")
+        self.io("write", 3, 4, "closed")
+        self.expect(promises.NO_ERRORS)
+
+    def test_a_lack_of_room_holds_up_only_what_is_behind_a_write(self):
+        self.add("no_room", start=3, end=20)
+        self.io("trim", 4, 21, first=8)
+        self.expect(promises.TEN_SECONDS)
+        self.io("write", 3.5, 21, first=8)
+        self.read(4, 21, self.first)
+        self.expect()
+        self.io("write", 4, 31, first=8)
+        self.expect(promises.TEN_SECONDS)
+
+
 class Data(Story):
     def test_a_write_under_way_may_be_seen_or_not(self):
         second = self.io("write", 3, 9)

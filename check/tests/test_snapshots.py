@@ -107,6 +107,13 @@ class Viewings(Pictured):
         self.snapshot(2.5, 7, [], status=503)
         self.expect(promises.WHOLE_OR_ABSENT)
 
+    def test_it_is_refused_though_there_is_room(self):
+        self.add("refused_snapshot", name="t", start=20, end=21)
+        self.add("no_room", start=3, end=10)
+        self.expect(promises.WHOLE_OR_ABSENT)
+        self.add("no_room", start=3, end=12)
+        self.expect()
+
     def test_something_is_left_of_an_attempt(self):
         self.add("leftovers", count=1)
         self.expect(promises.WHOLE_OR_ABSENT)
