@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import json
 import os
+import re
 import select
 import shutil
 import signal
@@ -13,11 +14,14 @@ import subprocess
 import tempfile
 import time
 import urllib.request
+from datetime import datetime
 from pathlib import Path
 
 READY_S = 60
 DEVICE_SIZE = "3g"
 PIDFD_GETFD = 438  # The system call.
+BALANCING = re.compile(r'^(\S+) .* (?:transferring a busy target volume=v(\d+) '
+                       r'|moving volume="(\S+)" cause=Filling )', re.MULTILINE)
 
 
 class Process:
@@ -69,6 +73,12 @@ class Process:
             subprocess.run, [self._argv[0], "host", "restart", "--config", config],
             capture_output=True, text=True)
         return f"exit {done.returncode}: {done.stderr}" if done.returncode else None
+
+    def balancing(self) -> list[tuple[float, str]]:
+        """The Unix time and the volume, for each move that a controller has made for load or room."""
+        lines = BALANCING.findall(self._log.read_text(errors="replace"))
+        return [(datetime.fromisoformat(at).timestamp(), by_id or by_name)
+                for at, by_id, by_name in lines]
 
     def last_words(self):
         return self._log.read_text(errors="replace").splitlines()[-1:]

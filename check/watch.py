@@ -1,6 +1,7 @@
 """Records what the API says of each volume's target, owner and health."""
 
 import asyncio
+import time
 from typing import Any
 
 RECOVERY_S = 60
@@ -100,6 +101,14 @@ class Watch:
                 if event["change"] == "target":
                     self._recorder.add("takeover", volume=name, epoch=event["number"],
                                        target=event["to"], reason=event["reason"])
+
+    async def note_balancing(self, moves: list[tuple[float, str]]) -> None:
+        """Each has a Unix time, and a volume's name or id."""
+        for name in self.volumes:
+            its_id = str((await self._api.require("GET", f"/volumes/{name}"))["id"])
+            for unix_time in (at for at, volume in moves if volume in (name, its_id)):
+                self._recorder.add("balanced", volume=name,
+                                   time=self._recorder.now() - (time.time() - unix_time))
 
     async def _look_at_all(self):
         return dict(zip(self.volumes, await asyncio.gather(*map(self._look, self.volumes))))

@@ -29,7 +29,8 @@ def violations(record, turns):
     yield from _one_at_a_time(ONE_OWNER, record["view"], "generation", "owner")
     for fault, changes in target_changes(record):
         for volume, epochs in changes.items():
-            if fault.most_changes is not None and len(epochs) > fault.most_changes:
+            changed = len(epochs) - _is_balanced(record, fault, volume, epochs)
+            if fault.most_changes is not None and changed > fault.most_changes:
                 yield NO_FLAPPING, (f"{fault.name} of {fault.victims} at {fault.start:.1f} s gave "
                                     f"{volume} these targets: {epochs}")
     for zones in record["zones"]:
@@ -113,6 +114,14 @@ def target_changes(record):
         yield fault, {volume: {epoch: target for epoch, target in targets[volume].items()
                                if fault.before[volume] < epoch <= last}
                       for volume, last in (fault.after or {}).items()}
+
+
+def _is_balanced(record: dict[str, Entries], fault: SimpleNamespace, volume: str,
+                 targets: dict[int, str]) -> bool:
+    """Whether one of those changes is a handover that the controller asked for, for load or room."""
+    return any("(handed over" in it for it in targets.values()) and any(
+        it.volume == volume and fault.start - 1 <= it.time <= fault.end
+        for it in record["balanced"])
 
 
 def _one_at_a_time(promise, views, number_key, holder_key, more=()):

@@ -401,6 +401,26 @@ class Service(Story):
         self.view(4, epoch=2, target="n2")
         self.expect(promises.NO_FLAPPING)
 
+    def test_only_one_handover_that_is_for_load_is_not_the_faults(self):
+        self.add("fault", name="false-reports", victims=[], start=3, end=9, most_changes=0,
+                 before={"a": 1}, after={"a": 4})
+        self.add("takeover", volume="a", epoch=2, target="n2", reason="handed over, for a move")
+        for volume, time in ("a", 1), ("b", 5):
+            self.add("balanced", volume=volume, time=time)
+        self.expect(promises.NO_FLAPPING)
+        for time in 5, 7:
+            self.add("balanced", volume="a", time=time)
+        self.expect()
+        self.add("takeover", volume="a", epoch=3, target="n3", reason="handed over, for a move")
+        self.expect(promises.NO_FLAPPING)
+
+    def test_a_failover_is_no_handover_for_load(self):
+        self.add("fault", name="false-reports", victims=[], start=3, end=9, most_changes=0,
+                 before={"a": 1}, after={"a": 2})
+        self.add("takeover", volume="a", epoch=2, target="n2", reason="both other replicas lost it")
+        self.add("balanced", volume="a", time=5)
+        self.expect(promises.NO_FLAPPING)
+
     def test_two_replicas_share_a_zone(self):
         self.add("zones", of={"n1": "z1", "n2": "z2", "n3": "z3", "n4": "z1"})
         self.view(3)
