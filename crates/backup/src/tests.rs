@@ -297,7 +297,7 @@ async fn of_two_that_begin_a_repository_at_once_with_different_keys_only_one_ope
     }
 }
 
-async fn paths(store: &InMemory) -> Vec<Path> {
+async fn paths(store: &dyn ObjectStore) -> Vec<Path> {
     store.list(None).map_ok(|it| it.location).try_collect().await.unwrap()
 }
 
@@ -618,11 +618,20 @@ fn retention_keeps_the_newest_of_each_period_and_always_the_newest_of_all() {
     assert_eq!(kept(Retention { monthly: 9, ..none }), [0, 6]);
 }
 
+fn sample(name: &str) -> String {
+    format!("{}/../../samples/backups/{name}", env!("CARGO_MANIFEST_DIR"))
+}
+
+fn samples_with_parity() -> [(&'static str, Option<Key>); 2] {
+    [("1-parity-plain", None), ("1-parity-encrypted", key())]
+}
+
 /// These samples are never written again. A new format gets samples of its own.
 #[tokio::test]
 async fn the_stored_samples_restore() {
-    for (name, key) in [("1-plain", None), ("1-encrypted", key())] {
-        let folder = format!("{}/../../samples/backups/{name}", env!("CARGO_MANIFEST_DIR"));
+    let first = [("1-plain", None), ("1-encrypted", key())];
+    for (name, key) in first.into_iter().chain(samples_with_parity()) {
+        let folder = sample(name);
         let is_new =
             std::env::var_os("BATON_WRITE_SAMPLES").is_some() && !std::fs::exists(&folder).unwrap();
         let repository =

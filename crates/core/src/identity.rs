@@ -459,6 +459,7 @@ mod tests {
             sheet.add_fixed::<super::Notes>("notes", baton_samples::Postcard);
             type Tail = (BTreeMap<VolumeId, Remembered>, BTreeMap<DiskId, Vec<Mark>>);
             sheet.add_fixed::<Tail>("tail", baton_samples::Postcard);
+            sheet.add_fixed::<super::BTreeSet<DiskId>>("trusting", baton_samples::Postcard);
         });
     }
 }

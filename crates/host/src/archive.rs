@@ -342,8 +342,7 @@ mod tests {
     #[test]
     fn the_saved_exports_match_the_samples() {
         baton_samples::sheet("exports", |sheet| {
-            let encode = |exports: &Vec<Export>| serde_json::to_string(exports).unwrap();
-            sheet.add("exports", (encode, |text: &str| serde_json::from_str(text).ok()));
+            sheet.add::<Vec<Export>>("exports", crate::as_json());
         });
     }
 }

@@ -114,3 +114,9 @@ fn await_version(
     }
     Ok(version)
 }
+
+/// For the samples of what is kept in JSON.
+#[cfg(test)]
+fn as_json<T: serde::Serialize + serde::de::DeserializeOwned>() -> impl baton_samples::Encoding<T> {
+    (|it: &T| serde_json::to_string(it).unwrap(), |text: &str| serde_json::from_str(text).ok())
+}

@@ -65,4 +65,14 @@ mod tests {
         }
         assert_eq!(CatalogMarks::open(data.path()).list(), [mark(1, 9), mark(2, 99)]);
     }
+
+    #[test]
+    fn the_saved_marks_match_the_samples() {
+        let mark = CatalogMark { era: 1, run: 2, commits: 3 };
+        baton_samples::archive(
+            FILE,
+            |data| _ = CatalogMarks::open(data).flush(mark).unwrap(),
+            |data, _| assert_eq!(CatalogMarks::open(data).list(), [mark]),
+        );
+    }
 }

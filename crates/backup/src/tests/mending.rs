@@ -4,7 +4,7 @@ use rand::seq::IndexedRandom;
 
 use super::*;
 
-async fn read(store: &InMemory, path: &Path) -> Vec<u8> {
+async fn read(store: &dyn ObjectStore, path: &Path) -> Vec<u8> {
     store.get(path).await.unwrap().bytes().await.unwrap().to_vec()
 }
 
@@ -45,6 +45,28 @@ async fn a_bit_may_rot_in_every_object_at_once_and_verifying_puts_the_data_back(
         assert!(is_whole(&open(store.clone(), key).await.unwrap()).await);
         for path in objects(&good).await {
             assert!(read(&store, &path).await == read(&good, &path).await, "seed {seed}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_stored_samples_are_mended_by_their_stored_parity() {
+    let (_, expected) = two_backups(&open(Arc::new(InMemory::new()), None).await.unwrap()).await;
+    for (name, key) in samples_with_parity() {
+        let folder = os::local::LocalFileSystem::new_with_prefix(sample(name)).unwrap();
+        let store = Arc::new(InMemory::new());
+        for path in paths(&folder).await {
+            store.put(&path, read(&folder, &path).await.into()).await.unwrap();
+        }
+        let vm = open(store.clone(), key).await.unwrap();
+        let ids = vm.backups().await.unwrap();
+        assert_eq!(ids.len(), expected.len());
+        let manifests = ids.iter().map(|id| format!("vms/vm/backups/{id}").into());
+        for path in objects(&store).await.into_iter().chain(manifests) {
+            flip(&store, &path, |length| length / 2).await;
+        }
+        for (id, (_, blocks)) in ids.into_iter().zip(&expected) {
+            assert!(restore(&vm, id).await.unwrap() == *blocks, "{name}");
         }
     }
 }

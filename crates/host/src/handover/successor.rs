@@ -143,3 +143,16 @@ pub fn answer_predecessor(config: &Config) -> Result<(), Error> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_samples::{Postcard, sheet};
+
+    #[test]
+    fn the_question_and_the_state_match_the_samples() {
+        sheet("handover", |sheet| {
+            sheet.add_fixed::<super::Question>("question", crate::as_json());
+            sheet.add_fixed::<crate::handover::State>("state", Postcard);
+        });
+    }
+}

@@ -223,3 +223,20 @@ impl Connection {
 fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("bytes and a path can be encoded")
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_samples::{Postcard, sheet};
+
+    use crate::vhost_user::protocol::{Role, Settings};
+
+    /// A relay lives as long as its guest, and so meets the agents of later releases.
+    #[test]
+    fn its_packets_match_the_samples() {
+        sheet("relay", |sheet| {
+            sheet.add_fixed::<super::Adoption>("adoption", Postcard);
+            sheet.add_fixed::<super::Answer>("answer", Postcard);
+            sheet.add_fixed::<(Settings, Vec<Role>)>("settings", crate::as_json());
+        });
+    }
+}

@@ -7,23 +7,29 @@ use std::time::Duration;
 
 use baton_core::store::Vote;
 use baton_core::store::prelude::*;
-use baton_proto::{Blocks, Epoch, Outcome, Record, ReplicaId, SnapshotId, Take, Version};
-use baton_proto::{VolumeId, Writer};
-use baton_store::Config;
+use baton_proto::limits::{BLOCK_BYTES, SECTOR_BYTES};
+use baton_proto::{Blocks, Epoch, Generation, Outcome, Record, ReplicaId, Sectors, SnapshotId};
+use baton_proto::{Take, Version, VolumeId, Writer};
 use baton_store::drive::{FileDevice, FileQueue};
+use baton_store::{Config, Stats};
 
 use crate::bases::{add_clone, fill};
-use crate::rig::{Rig, Setup, block, entry, payload, writer};
+use crate::rig::{Rig, Setup, entry, payload, writer};
 
 const VOLUME: VolumeId = VolumeId(1);
 const REMOVED: VolumeId = VolumeId(2);
 const BLOCKS: u32 = 1024;
 const VOTE: Vote = Vote { me: ReplicaId(2), epoch: Epoch(7), voted_for: Some(ReplicaId(3)) };
 
+#[derive(Clone, Copy)]
 enum Step {
     Write(Blocks, u64),
     Trim(Blocks),
     Snapshot(SnapshotId),
+    /// From version 21.
+    TrimSectors(u32, Sectors),
+    /// From version 21. The owner leaves, and comes back after it.
+    Rewind(SnapshotId),
     /// Until write-back, a fold and a checkpoint have each had their turn.
     Rest,
 }
@@ -47,6 +53,37 @@ fn history() -> Vec<Step> {
     steps
 }
 
+/// What version 21 has added. The first round ends up in the checkpoint, and the end stays in the log.
+/// It must not change either.
+fn loose_history() -> Vec<Step> {
+    let one = |first| Blocks { first, count: 1 };
+    let until_a_checkpoint =
+        || (0..100).map(|_| Step::Write(Blocks { first: 1000, count: 4 }, 900));
+    let mut steps = vec![Step::Write(Blocks { first: 0, count: 32 }, 100)];
+    steps.extend(until_a_checkpoint());
+    for round in 1..=2 {
+        let (fill, unit) = (u64::from(round) * 10_000, 64 + 32 * round);
+        let [below, above] = [2 * round, 2 * round + 1].map(|it| SnapshotId(it.into()));
+        let (sectors, rest) = (Sectors(0b11 << round), (round == 1).then_some(Step::Rest));
+        steps.push(Step::Snapshot(below));
+        // Rows with so few blocks share a page.
+        steps.extend((0..12).map(|it| Step::Write(one(83 * it + round), fill + u64::from(it))));
+        steps.push(Step::Write(Blocks { first: 300 + round, count: 5 }, fill + 100));
+        steps.push(Step::Write(Blocks { first: unit, count: 12 }, fill + 200));
+        steps.extend([Step::TrimSectors(10 + round, sectors)].into_iter().chain(rest));
+        // The thirteenth block takes a home, and the others move in.
+        steps.push(Step::Write(one(unit + 12), fill + 300));
+        steps.extend([Step::TrimSectors(303, sectors)].into_iter().chain(rest));
+        steps.push(Step::Snapshot(above));
+        steps.push(Step::Write(Blocks { first: 8, count: 6 }, fill + 400));
+        steps.push(Step::Rewind(above));
+        steps.extend(until_a_checkpoint().filter(|_| round == 1));
+    }
+    steps.extend([Step::Write(one(700), 5), Step::TrimSectors(700, Sectors(0x81))]);
+    steps.push(Step::Write(Blocks { first: 20, count: 3 }, 6));
+    steps
+}
+
 fn open(folder: &Path) -> Rig<FileQueue> {
     open_at(folder, Version::NEWEST)
 }
@@ -62,22 +99,27 @@ fn open_at(folder: &Path, version_if_new: Version) -> Rig<FileQueue> {
     Rig::open_with(drives.into(), || FileQueue::new().unwrap(), setup).unwrap()
 }
 
-fn make(folder: &Path) {
+fn make(folder: &Path, history: Vec<Step>) -> Stats {
     let mut rig = open(folder);
     rig.create(VOLUME);
     rig.create(REMOVED);
     rig.store.remove(REMOVED, ReplicaId(9));
     rig.store.save_vote(VOLUME, VOTE);
     rig.store.save_notes(b"notes".into());
-    let (mut writers, mut records) = ((0..).map(|sequence| Writer { sequence, ..writer(4) }), 0);
-    for step in history() {
-        let record = match step {
+    let mut next = writer(4);
+    for step in history {
+        let writer = next;
+        let records = match step {
             Step::Write(blocks, fill) => {
-                let (writer, payload) = (writers.next().unwrap(), payload(fill, blocks.count));
-                Record::Write { writer, blocks, payload, is_edge: false }
+                let payload = payload(fill, blocks.count);
+                vec![Record::Write { writer, blocks, payload, is_edge: false }]
             }
-            Step::Trim(blocks) => Record::Zero { writer: writers.next().unwrap(), blocks },
-            Step::Snapshot(id) => Record::Snapshot(Take { id, cut: 0 }),
+            Step::Trim(blocks) => vec![Record::Zero { writer, blocks }],
+            Step::TrimSectors(block, sectors) => {
+                vec![Record::ZeroSectors { writer, block, sectors }]
+            }
+            Step::Snapshot(id) => vec![Record::Snapshot(Take { id, cut: 0 })],
+            Step::Rewind(snapshot) => rewind(snapshot, &mut next),
             Step::Rest => {
                 rig.rest(8);
                 rig.wait_until("write-back, a fold and a checkpoint", |store| {
@@ -87,19 +129,40 @@ fn make(folder: &Path) {
                 continue;
             }
         };
-        // Each is applied only when the next comes, so the last stays unapplied.
-        if records > 0 {
-            assert_eq!(rig.store.apply(VOLUME), Outcome::Applied);
+        next.sequence +=
+            u64::from(matches!(step, Step::Write(..) | Step::Trim(_) | Step::TrimSectors(..)));
+        for record in records {
+            // Each is applied only when the next comes, so the last stays unapplied.
+            if rig.store.unapplied(VOLUME).len() == 1 {
+                let outcome = rig.store.apply(VOLUME);
+                assert!(
+                    matches!(outcome, Outcome::Applied | Outcome::Opened { .. }),
+                    "{outcome:?}"
+                );
+            }
+            rig.wait_until("room in the log", |store| store.takes_writes());
+            rig.store.append(VOLUME, entry(rig.next_index(VOLUME), record));
+            rig.flush();
         }
-        records += 1;
-        rig.wait_until("room in the log", |store| store.takes_writes());
-        rig.store.append(VOLUME, entry(rig.next_index(VOLUME), record));
-        rig.flush();
     }
-    assert!(rig.store.stats().direct_blocks > 0);
+    rig.store.stats()
 }
 
-fn check(folder: &Path, version: Version) {
+/// It leaves `writer` as that of the next owner.
+fn rewind(snapshot: SnapshotId, writer: &mut Writer) -> Vec<Record> {
+    let [old, generation, new] = [0, 1, 2].map(|it| Generation(writer.grant.generation.0 + it));
+    (writer.grant.generation, writer.sequence) = (new, 0);
+    let Writer { grant, session, .. } = *writer;
+    vec![
+        Record::Release(old),
+        Record::Rewind { snapshot, generation },
+        Record::Offer(grant),
+        Record::Claim(grant),
+        Record::Open { grant, previous: None, session, serial: Default::default() },
+    ]
+}
+
+fn check(folder: &Path, version: Version, history: Vec<Step>) -> Stats {
     let mut rig = open(folder);
     let found = rig.store.recovery();
     assert!(
@@ -110,34 +173,60 @@ fn check(folder: &Path, version: Version) {
     assert_eq!((rig.store.vote(VOLUME), rig.store.unapplied(VOLUME).len()), (VOTE, 1));
     assert_eq!(rig.store.apply(VOLUME), Outcome::Applied);
 
-    let mut fills = [0; BLOCKS as usize];
-    let mut compare = |fills: &[u64], snapshot: Option<SnapshotId>| {
-        for (first, fills) in (0..).step_by(64).zip(fills.chunks(64)) {
-            let blocks = Blocks { first, count: 64 };
+    let bytes =
+        |it: Blocks| it.first as usize * BLOCK_BYTES..(it.first + it.count) as usize * BLOCK_BYTES;
+    let mut compare = |image: &[u8], snapshot: Option<SnapshotId>| {
+        for blocks in (0..BLOCKS).step_by(64).map(|first| Blocks { first, count: 64 }) {
             let read = match snapshot {
                 Some(id) => rig.read_snapshot(VOLUME, id, blocks),
                 None => rig.read(VOLUME, blocks),
             };
-            let expected: Vec<_> = fills.iter().flat_map(|fill| block(*fill)).collect();
-            assert!(read.unwrap().data == expected, "{blocks:?} of {snapshot:?}");
+            assert!(read.unwrap().data == image[bytes(blocks)], "{blocks:?} of {snapshot:?}");
         }
     };
-    for step in history() {
+    let (mut image, mut newest) = (vec![0; BLOCKS as usize * BLOCK_BYTES], Vec::new());
+    for step in history {
         match step {
             Step::Write(blocks, fill) => {
-                blocks.range().zip(fill..).for_each(|(at, fill)| fills[at as usize] = fill);
+                image[bytes(blocks)].copy_from_slice(&payload(fill, blocks.count).data);
             }
-            Step::Trim(blocks) => blocks.range().for_each(|at| fills[at as usize] = 0),
-            Step::Snapshot(id) => compare(&fills, Some(id)),
+            Step::Trim(blocks) => image[bytes(blocks)].fill(0),
+            Step::TrimSectors(first, Sectors(bits)) => {
+                let block = &mut image[bytes(Blocks { first, count: 1 })];
+                let sectors = block.chunks_mut(SECTOR_BYTES as usize).enumerate();
+                sectors.filter(|(at, _)| bits >> at & 1 == 1).for_each(|(_, it)| it.fill(0));
+            }
+            Step::Snapshot(id) => {
+                compare(&image, Some(id));
+                newest.clone_from(&image);
+            }
+            Step::Rewind(_) => image.clone_from(&newest),
             Step::Rest => {}
         }
     }
-    compare(&fills, None);
+    compare(&image, None);
+    rig.store.stats()
 }
 
 #[test]
 fn the_blocks_of_a_store_match_the_samples() {
-    baton_samples::archive("store", make, check);
+    baton_samples::archive(
+        "store",
+        |folder| assert!(make(folder, history()).direct_blocks > 0),
+        |folder, version| _ = check(folder, version, history()),
+    );
+}
+
+#[test]
+fn loose_masked_and_rewound_blocks_match_the_samples() {
+    baton_samples::archive(
+        "loose-store",
+        |folder| assert_eq!(make(folder, loose_history()).promoted_blocks, 12),
+        |folder, version| {
+            let stats = check(folder, version, loose_history());
+            assert!(stats.loose_blocks > 0 && stats.masked_blocks > 0, "{stats:?}");
+        },
+    );
 }
 
 const CLONES: [VolumeId; 2] = [VolumeId(3), VolumeId(4)];
