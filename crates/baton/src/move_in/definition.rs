@@ -22,10 +22,23 @@ pub struct Export {
     pub socket: String,
 }
 
+impl Export {
+    /// Whether QEMU's name of a disk's file, a URI or JSON, is this. Several volumes share a socket.
+    pub fn is_named_by(&self, file: &str) -> bool {
+        let Self { volume, socket } = self;
+        let names = [format!("///{volume}?"), format!("\"export\": \"{volume}\"")];
+        file.contains(socket) && names.iter().any(|it| file.contains(it))
+    }
+}
+
 pub struct Disk {
     /// Such as `vda`.
     pub target: String,
+    /// The id of its device in QEMU, while the guest runs.
+    pub alias: Option<String>,
     pub export: Option<Export>,
+    /// QEMU has switched it to that export, and libvirt still shows its old source.
+    pub is_switch_missed: bool,
     /// A block job is copying it.
     pub is_mirrored: bool,
     /// That copy is whole, and gets each new write.
@@ -55,7 +68,9 @@ impl Definition {
             let driver = |name| child(disk, "driver").and_then(|it| it.attribute(name));
             Disk {
                 target: target.into(),
+                alias: child(disk, "alias").and_then(|it| it.attribute("name")).map(Into::into),
                 export: export(disk),
+                is_switch_missed: false,
                 is_mirrored: child(disk, "mirror").is_some(),
                 is_in_step: child(disk, "mirror")
                     .is_some_and(|it| it.attribute("ready") == Some("yes")),

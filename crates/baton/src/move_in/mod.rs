@@ -4,8 +4,8 @@
 //!  errors pause the guest ─▶ volumes, marked unfinished ─▶ mirrors in step ─▶ marks cleared ─▶ switch ─▶ definition
 //! ```
 //!
-//! Only libvirt knows which disks have switched. So a volume is deleted after a failure only if libvirt then
-//! shows the guest running without it, and a second run leaves alone what has switched.
+//! Only QEMU knows which disks have switched. So no volume is deleted once its switch has been ordered, and
+//! a second run leaves alone what has switched.
 
 mod definition;
 
@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use baton_api::{Attachment, Client, Meant, NewVolume, Volume, VolumeChange, socket_of};
 use baton_proto::is_valid_name;
+use serde_json::json;
 use tempfile::NamedTempFile;
 
 use self::definition::{Definition, Disk, Export};
@@ -21,10 +22,13 @@ use crate::error::Error;
 use crate::filler::has_marks;
 use crate::hypervisor::libvirt_source;
 use crate::output::{BYTES, Output};
+use crate::qemu::{Monitor, items};
 use crate::remote::if_found;
 use crate::tool::{Interruptions, VIRSH, check_serves};
 
 const POLL: Duration = Duration::from_millis(250);
+const MAY_BE_NEWER: &str = "If an earlier run failed as it switched, and the guest has stopped since, \
+                            that volume may have writes which the old disk lacks";
 
 #[derive(clap::Args)]
 pub struct MoveIn {
@@ -76,6 +80,7 @@ impl MoveIn {
                 api.meaning(Meant::id(volume.id)).change_volume(&volume.name, &change).await?;
             }
             for copy in &copies {
+                made.retain(|it| it.name != copy.volume);
                 self.virsh("blockjob", &["--path", &copy.target, "--pivot"]).await?;
             }
             Ok(())
@@ -84,16 +89,22 @@ impl MoveIn {
         if moved.is_err()
             && let Err(left) = self.undo(api, &copies, &made).await
         {
-            eprintln!(
-                "Volumes may be left. Delete only those that `virsh domblklist` does not show: {left}"
-            );
+            eprintln!("Volumes may be left. Run this again before you delete any: {left}");
         }
         // Even after a failure, or the next boot could find a disk as it was before its switch.
         let attachment = if_found(api.attachment(&self.domain).await);
         if let Ok(Some(attachment)) = &attachment {
-            self.redefine(attachment).await.map_err(|error| {
+            let disks = self.redefine(attachment).await.map_err(|error| {
                 Error::Unfinished(format!("{error}. Run this again before the guest next stops"))
             })?;
+            if let Some(Disk { target, .. }) = disks.iter().find(|it| it.is_switch_missed) {
+                return Err(Error::Unfinished(format!(
+                    "{target} is on its volume, but libvirt has missed that switch. Don't save or migrate \
+                     {}: it would go on with the stale disk. Shut it down, start it on the volume, and \
+                     run this again",
+                    self.domain
+                )));
+            }
         }
         moved?;
         attachment?.ok_or_else(|| Error::Conflict(format!("{} has been detached", self.domain)))
@@ -101,14 +112,24 @@ impl MoveIn {
 
     /// Refuses what it can before anything is changed.
     async fn plan(&self, api: &Client) -> Result<Vec<Copy>, Error> {
+        let attached = if_found(api.attachment(&self.domain).await)?;
+        let disks = self.disks(attached.as_ref()).await?;
         if !self.is_active().await? {
+            for name in attached.iter().flat_map(|it| &it.volumes) {
+                if !has_volume(&disks, name) && !api.volume(name).await?.unfinished {
+                    let state =
+                        format!("{} is not running, and would start without {name}", self.domain);
+                    return Err(Error::Conflict(format!("{state}. {MAY_BE_NEWER}")));
+                }
+            }
             let advice = "Start it, or copy its disks with `baton volume import`";
             return Err(Error::Conflict(format!("{} is not running. {advice}", self.domain)));
         }
-        let (disks, attached) =
-            (self.definition(&[]).await?.disks(), if_found(api.attachment(&self.domain).await)?);
         if let Some(other) = attached.as_ref().filter(|it| it.host != self.host) {
             return Err(Error::Conflict(format!("{} is attached to {}", other.name, other.host)));
+        }
+        if disks.iter().any(|it| it.is_switch_missed) {
+            return Ok(Vec::new());
         }
         let mut wanted = Vec::from_iter(self.disks.iter().map(|it| {
             it.split_once('=').map_or((&**it, None), |(target, volume)| (target, Some(volume)))
@@ -135,10 +156,14 @@ impl MoveIn {
                 );
             } else if disk.is_mirrored {
                 return refuse("is being copied already. End that with `virsh blockjob --abort`");
-            } else if if_found(api.volume(&volume).await)?.is_some() {
+            } else if let Some(old) = if_found(api.volume(&volume).await)? {
+                let advice = match old.unfinished {
+                    true => "If an earlier run has left it,".into(),
+                    false => format!("{MAY_BE_NEWER}. If it has nothing that you need,"),
+                };
                 return refuse(&format!(
-                    "would go to {volume}, which exists. Name another with --disks. If an earlier run \
-                     has left it, detach and delete it"
+                    "would go to {volume}, which exists. Name another with --disks. {advice} detach and \
+                     delete it"
                 ));
             } else if !disk.stops_on_error && !self.allow_pause {
                 return refuse(
@@ -235,6 +260,10 @@ impl MoveIn {
         let socket = attachment.exports.get(volume).and_then(|it| socket_of(it));
         let socket =
             socket.ok_or_else(|| Error::Conflict(format!("{volume} has no NBD export")))?;
+        // A copy onto itself could undo the guest's writes.
+        if has_volume(&self.definition(&[]).await?.disks(), volume) {
+            return Err(Error::Conflict(format!("another run has moved {target} meanwhile")));
+        }
         let source = libvirt_source(volume, socket, "");
         let file =
             private_file(&format!("<disk type='network'><driver type='raw'/>{source}</disk>"))?;
@@ -271,20 +300,18 @@ impl MoveIn {
         Ok(())
     }
 
+    /// `made` are the new volumes whose switch has not been ordered.
     async fn undo(&self, api: &Client, copies: &[Copy], made: &[Volume]) -> Result<(), Error> {
         for disk in self.definition(&[]).await?.disks() {
             if disk.is_mirrored && copies.iter().any(|it| it.target == disk.target) {
                 self.virsh("blockjob", &["--path", &disk.target, "--abort"]).await?;
             }
         }
-        let disks = self.definition(&[]).await?.disks();
-        // Without its marks cleared, no volume was switched to. With them, only a running guest can tell.
-        let is_known = self.is_active().await?;
+        let disks = self.disks(if_found(api.attachment(&self.domain).await)?.as_ref()).await?;
         for Volume { name, id, .. } in made.iter().rev() {
-            if disks.iter().any(|it| it.export.as_ref().is_some_and(|it| it.volume == *name)) {
+            // Another run may have switched to it.
+            if has_volume(&disks, name) {
                 continue;
-            } else if !is_known && !api.volume(name).await?.unfinished {
-                return Err(Error::Conflict(format!("{} has stopped", self.domain)));
             }
             match if_found(api.attachment(&self.domain).await)? {
                 Some(it) if it.volumes == [&**name] => {
@@ -300,18 +327,46 @@ impl MoveIn {
         Ok(())
     }
 
-    /// Makes the next boot find each disk where the running guest has it.
-    async fn redefine(&self, attachment: &Attachment) -> Result<(), Error> {
+    /// Makes the next boot find each disk where the running guest has it, and returns those disks.
+    async fn redefine(&self, attachment: &Attachment) -> Result<Vec<Disk>, Error> {
+        let disks = self.disks(Some(attachment)).await?;
         let said = self.virsh("dominfo", &[]).await?;
         if !said.lines().any(|it| it.split_whitespace().eq(["Persistent:", "yes"])) {
-            return Ok(());
+            return Ok(disks);
         }
         let mut saved = self.definition(&["--inactive"]).await?;
-        for disk in self.definition(&[]).await?.disks().iter().filter(|it| is_on(it, attachment)) {
+        for disk in disks.iter().filter(|it| is_on(it, attachment)) {
             saved.put_on(&disk.target, disk.export.as_ref().expect("it is on a volume"));
         }
         let file = private_file(saved.as_str())?;
-        self.run_virsh(&["define", "--file", &file.path().to_string_lossy()]).await.map(drop)
+        self.run_virsh(&["define", "--file", &file.path().to_string_lossy()]).await.map(|_| disks)
+    }
+
+    /// Where the guest has its disks. A libvirt that dies just as it orders a switch later takes that copy
+    /// for aborted. So QEMU is asked about each volume that libvirt does not show.
+    async fn disks(&self, attachment: Option<&Attachment>) -> Result<Vec<Disk>, Error> {
+        let mut disks = self.definition(&[]).await?.disks();
+        let exports = attachment.iter().flat_map(|it| &it.exports).filter_map(|(volume, uri)| {
+            Some(Export { volume: volume.clone(), socket: socket_of(uri)?.into() })
+        });
+        let is_shown = |export: &Export| disks.iter().any(|it| it.export.as_ref() == Some(export));
+        let unshown = Vec::from_iter(exports.filter(|it| !is_shown(it)));
+        if unshown.is_empty() || !self.is_active().await? {
+            return Ok(disks);
+        }
+        let mut qemu = Monitor::Libvirt { domain: self.domain.clone(), uri: self.connect.clone() };
+        for device in items(&qemu.ask("query-block", json!({})).await?) {
+            let [path, file] = [&device["qdev"], &device["inserted"]["file"]]
+                .map(|it| it.as_str().unwrap_or_default());
+            let is_it =
+                |disk: &&mut Disk| path.split('/').any(|id| disk.alias.as_deref() == Some(id));
+            if let Some(export) = unshown.iter().find(|it| it.is_named_by(file))
+                && let Some(disk) = disks.iter_mut().filter(|it| !it.is_mirrored).find(is_it)
+            {
+                (disk.export, disk.is_switch_missed) = (Some(export.clone()), true);
+            }
+        }
+        Ok(disks)
     }
 
     async fn is_active(&self) -> Result<bool, Error> {
@@ -332,6 +387,10 @@ impl MoveIn {
         let said = VIRSH.run(|it| it.env("LC_ALL", "C").process_group(0).args(connect).args(words));
         Ok(String::from_utf8_lossy(&said.await?).into())
     }
+}
+
+fn has_volume(disks: &[Disk], name: &str) -> bool {
+    disks.iter().any(|it| it.export.as_ref().is_some_and(|it| it.volume == name))
 }
 
 fn is_on(disk: &Disk, attachment: &Attachment) -> bool {

@@ -73,3 +73,42 @@ fn a_writing_guest_is_moved_in_at_the_second_try_and_then_migrates() {
     scene.migrate(&h1, &h2, "").ok();
     scene.assert_nothing_lost(&h2, &[MigrationState::Finished]);
 }
+
+/// L870. QEMU gets the order to switch, and libvirt does not know: as if that had died just then.
+#[test]
+fn a_switch_that_libvirt_has_missed_loses_nothing() {
+    let (scene, h1, _h2) = Scene::start();
+    move_out(&scene, &h1);
+    let (bin, virsh) = (temporary_folder(), run("which virsh").ok());
+    let (virsh, stand_in) = (virsh.trim(), bin.path().join("virsh"));
+    let script = format!(
+        r#"#!/bin/sh
+        case "$*" in *--pivot*) ;; *) exec {virsh} "$@" ;; esac
+        jobs() {{ {virsh} qemu-monitor-command {VM} query-jobs; }}
+        order=$(jobs | jq -c '.return[] | select(.id | contains("vda")) | {{id}}')
+        {virsh} qemu-monitor-command {VM} job-complete "$order"
+        while jobs | grep -q vda; do sleep 0.05; done
+        exit 1"#
+    );
+    fs::write(bin.path().join("script"), script).unwrap();
+    run(&format!("install {}/script {}", bin.path().display(), stand_in.display())).ok();
+    let move_in = |path: &str| {
+        let options = "--host h1 --disks vda=root,vdb=data --allow-pause";
+        let mut command = baton(&format!("attachment move-in {VM} {options}"));
+        scene.set_environment(&mut command).env("LIBVIRT_DEFAULT_URI", &h1.uri);
+        Ran::from(command.env("PATH", format!("{path}:{}", env::var("PATH").unwrap())))
+    };
+    for path in [bin.path().to_str().unwrap(), "/usr/bin"] {
+        move_in(path).failed(7, "libvirt has missed that switch");
+    }
+    scene.console.wait_for_more_records();
+    h1.virsh(&format!("destroy {VM}")).ok();
+
+    let exports = scene.cluster.api.get(&format!("attachments/{VM}")).ok::<Attachment>().exports;
+    assert_eq!(Vec::from_iter(exports.keys()), ["root"]);
+    let next_boot = h1.virsh(&format!("dumpxml {VM}")).ok();
+    assert!(next_boot.contains("name='root'") && !next_boot.contains("root.qcow2"), "{next_boot}");
+    let mut disks = exports;
+    disks.insert("data".into(), scene.guest.path("data.raw"));
+    scene.guest.assert_intact(&disks, scene.console.synced());
+}
