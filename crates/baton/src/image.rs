@@ -164,7 +164,9 @@ impl Import {
                 bar.set_position(at);
             }
             bar.finish();
-            if filler.size_for(at) < size { Err(misfit("less")) } else { Ok(()) }
+            // No disk ends within a sector.
+            let is_cut = self.size.is_some() && !at.is_multiple_of(SECTOR_BYTES);
+            if is_cut || filler.size_for(at) < size { Err(misfit("less")) } else { Ok(()) }
         };
         let copy =
             async |volume: &Volume, uri: &str| interruptions.cut_short({ copy }(volume, uri)).await;

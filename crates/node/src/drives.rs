@@ -127,8 +127,11 @@ impl Drives {
                 continue;
             }
             FileDevice::check(&path).map_err(|error| Error::File { path: path.clone(), error })?;
-            // One that is busy is most likely this node's own.
-            if let Some(Ok(device)) = (!path.is_dir()).then(|| FileDevice::open(&path)) {
+            // To open an empty folder would fill it. One that is busy is most likely this node's own.
+            let is_empty = std::fs::read_dir(&path).is_ok_and(|mut it| {
+                it.all(|file| file.is_ok_and(|it| it.file_name() == "lost+found"))
+            });
+            if let Some(Ok(device)) = (!is_empty).then(|| FileDevice::open(&path)) {
                 let name = path.display().to_string();
                 DriveSpec { name, device, capacity_bytes: None }.version(owner)?;
             }

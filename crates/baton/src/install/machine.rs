@@ -167,6 +167,25 @@ impl Machine {
         Identity::new(role, &self.name)
     }
 
+    /// A node that joins again keeps its config, so no option may say otherwise.
+    pub fn check_node_options(&self) -> Result<(), Error> {
+        let (path, Options { zone, drives, capacity, .. }) =
+            (self.paths().config(Role::Node), &self.options);
+        let Ok(kept) = role::load_config::<baton_node::Config>(&path) else { return Ok(()) };
+        let differences = [
+            ("zone", zone.is_some() && *zone != kept.zone),
+            ("drives", !drives.is_empty() && !drives.iter().map(Path::new).eq(&kept.drives)),
+            ("capacity", capacity.is_some() && *capacity != kept.capacity),
+        ];
+        match differences.into_iter().find(|it| it.1) {
+            Some((key, _)) => Err(Error::Conflict(format!(
+                "a node that joins again keeps its config: leave --{key} out, or first set `{key}` in {}",
+                path.display()
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// Returns the address that members dial.
     pub fn configure_controller(
         &self,

@@ -174,6 +174,9 @@ impl Join {
         // A node may be refused, and no other role is then to have joined.
         let (node, others): (Vec<Role>, Vec<_>) =
             token.roles.iter().partition(|it| **it == Role::Node);
+        if !node.is_empty() {
+            machine.check_node_options()?;
+        }
         for role in node.into_iter().chain(others) {
             // A token must not overwrite another member's credentials, or another cluster's.
             let (folder, member) = (paths.credentials(role), machine.identity(role));

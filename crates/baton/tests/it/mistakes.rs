@@ -95,7 +95,9 @@ fn join_takes_the_drives_and_a_check_finds_what_a_start_would() {
         format!("{} --root {root} --drives {drive} --capacity 4T", &command["baton ".len()..]);
     Ran::from(&mut baton(&words)).failed(2, "No such file");
     fs::create_dir(&drive).unwrap();
-    Ran::from(&mut baton(&words)).ok();
+    (0..2).for_each(|_| drop(Ran::from(&mut baton(&words)).ok()));
+    // H871.
+    Ran::from(&mut baton(&words.replace("4T", "5T"))).failed(4, "keeps its config");
 
     let path = format!("{root}/etc/baton/node.toml");
     let joined = fs::read_to_string(&path).unwrap();
@@ -112,6 +114,11 @@ fn join_takes_the_drives_and_a_check_finds_what_a_start_would() {
     check("'4T'").failed(1, "not Baton's");
     fs::remove_dir_all(&drive).unwrap();
     check("'4T'").failed(1, "No such file");
+
+    // H871: the folder of another node, which is stopped.
+    kill(&cluster, &["n1"]);
+    std::os::unix::fs::symlink(&cluster.process("n1").entry().drives[0], &drive).unwrap();
+    check("'4T'").failed(1, "someone else's data");
 }
 
 /// H508.

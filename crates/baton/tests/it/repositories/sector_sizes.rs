@@ -82,6 +82,8 @@ fn an_image_is_imported_from_a_pipe_and_one_of_the_wrong_length_leaves_nothing()
 
     import("image", "short --size 1G").failed(2, "less than --size");
     import("image", "long --size 32M").failed(2, "more than --size");
+    fs::write(&path, &image[..length - 1]).unwrap();
+    import("image", &format!("cut --size {length}")).failed(2, "less than --size");
     import("image2", "guessed").failed(2, "--format");
     assert_eq!((count(&cluster, "volumes"), count(&cluster, "attachments")), (3, 0));
 }
