@@ -39,7 +39,7 @@ use self::load::LoadMonitor;
 pub use self::starvation::{Starvation, Stutter};
 pub use self::strain::StrainMeter;
 use crate::store::DriveSample;
-use crate::tuning::{ANSWER_TIME, JITTER, STUCK_AFTER};
+use crate::tuning::{ANSWER_TIME, JITTER, LASTING, STUCK_AFTER};
 
 /// A shard that is late, or whose network is, can't tell a silent peer from a slow one. It waits
 /// up to this much longer before it counts one as lost, in proportion to its own jitter.
@@ -142,6 +142,9 @@ pub struct Monitor {
     flush: Envelope,
     jitter: Envelope,
     ticked_at: Option<Time>,
+    /// Its last pause, and when that ended. A peer may take it for a queue, and tell of that for over a
+    /// second, however quick the answers have been since.
+    pause: Option<(Duration, Time)>,
     /// The time since the judge last had anything to compare.
     unjudged: Duration,
     /// The longest that hosts have reported in that time.
@@ -165,7 +168,12 @@ impl Monitor {
         let own_queue = self.cpu.tick(elapsed);
         // A shard with a queue of its own also leaves in its sockets all that peers have credit for.
         let unread = if own_queue.is_zero() { Duration::ZERO } else { HICCUP };
-        let explained = 2 * (drive.flush.max(self.flush.0) + lateness) + unread;
+        self.pause = match lateness >= HICCUP {
+            true => Some((lateness, now)),
+            false => self.pause.filter(|(_, ended)| now - *ended < 2 * LASTING),
+        };
+        let late = self.pause.map_or(lateness, |(pause, _)| pause);
+        let explained = 2 * (drive.flush.max(self.flush.0) + late) + unread;
         let best = link::own_share(peers.iter().map(|peer| peer.link).collect(), explained);
         self.best_links.add(best.0 + best.1);
         self.unrefuted_delay = link::unrefuted_delay(peers);

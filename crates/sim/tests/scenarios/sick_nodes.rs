@@ -332,3 +332,20 @@ fn a_lossy_node_stands_in_for_a_dead_one() -> Verdict {
     assert_stall(&mut fleet.world, ms(10_000));
     Ok(())
 }
+
+/// T262. To its peers, two delays in a row look like a standing queue. The first pause makes them patient.
+#[test]
+fn a_pause_that_follows_a_hiccup_is_not_taken_for_a_slow_link() -> Verdict {
+    [300, 1000].into_iter().try_for_each(|last| {
+        let mut fleet = Fleet::new(0)?;
+        for (pause, calm) in [(600, 3000), (80, 100), (last, 2500)] {
+            fleet.world.inflict(Fault::Pause(SICK), ms(pause));
+            for _ in 0..(pause + calm) / 2 {
+                fleet.work(ms(1))?;
+                fleet.world.run_for(ms(1))?;
+            }
+        }
+        assert_eq!(fleet.diagnosis(SICK), None, "after a pause of {last} ms");
+        Ok(())
+    })
+}

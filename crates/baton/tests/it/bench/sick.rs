@@ -35,7 +35,6 @@ fn no_target_moves_twice_while_the_racks_are_starved_by_turns() {
 /// T47.
 #[test]
 fn no_target_moves_twice_while_the_racks_are_paused_by_turns() {
-    baton_known_bug::known_bug!("T262" may fail with "a target moved 2 times");
     starve_by_turns("pauses-by-turns");
 }
 
