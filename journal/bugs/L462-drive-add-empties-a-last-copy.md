@@ -30,4 +30,4 @@ No command reads blocks back from a written-off drive yet.
 A drive with last copies was added again by a link, a bind mount, `..` and a second file system over the same files, both while it worked and while it failed. Each was refused, and so was its removal.
 
 Two cases were only read. A written-off block device that reads as zeros at the moment of `drive add` counts as blank, and nothing can tell it from one.
-And the check leaves out remnants. So a written-off drive that has a remnant's last blocks is emptied once the node's volumes are whole.
+And the check left out remnants, which is [L800](L800-drive-add-empties-a-remnant.md).

@@ -193,7 +193,8 @@ pub struct ExpulsionPlan {
 #[serde(deny_unknown_fields)]
 pub struct NewDrive {
     pub path: String,
-    /// Without it, a drive that holds data is not emptied while a volume of the node's has no whole copy.
+    /// Without it, a drive that holds data is not emptied while a volume of the node's has no whole copy,
+    /// or the node has a remnant.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub accept_data_loss: bool,
 }

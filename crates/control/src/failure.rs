@@ -303,6 +303,11 @@ pub enum Failure {
          accept_data_loss (--accept-data-loss)"
     )]
     EmptiesLastCopies(String, String),
+    #[error(
+        "drive {0} was left untouched: it may hold the only copy of a remnant of {1}. Discard that, or \
+         add a blank drive. To empty this one all the same, set accept_data_loss (--accept-data-loss)"
+    )]
+    EmptiesRemnants(String, String),
     #[error("volumes {0} and {1} are not in one attachment: snapshot each by itself")]
     Apart(String, String),
     #[error("snapshot {snapshot} is exported on {host}: close that export first")]
@@ -534,7 +539,8 @@ impl Failure {
             SameHost(_) | Shrinks(_) | LeadDisk(_) | HasMajority(_) | NoCopy(_) | PartBuilt(..)
             | LastCopies(_) | Revoked(_) | OwnRevocation(_) | Collision(..) | Stranger(_)
             | DriveRefused(..) => Code::Conflict,
-            EmptiesLastCopies(..) | NoStake(..) | RevokesNamesake(..) | Stays(..) => Code::Conflict,
+            EmptiesLastCopies(..) | EmptiesRemnants(..) => Code::Conflict,
+            NoStake(..) | RevokesNamesake(..) | Stays(..) => Code::Conflict,
             WriteOffNotAccepted(_) => Code::Malformed,
             Apart(..) | NotEarlier(..) | SnapshotLost(..) | TooManySnapshots(_) => Code::Conflict,
             Elsewhere(..) | Closed(_) | Connected(_) | TooManyConnections(_) | NoDevices(_) => {

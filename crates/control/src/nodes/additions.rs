@@ -36,9 +36,15 @@ impl DriveAdditions {
             if let Some(drives) = self.add_if_harmless(name, &call.path).await? {
                 return Ok(drives);
             }
-            let lacking = self.not_whole(&self.catalog.known("node", name).await?).await?;
+            let node = self.catalog.known("node", name).await?;
+            let lacking = self.not_whole(&node).await?;
             if lacking.count > 0 {
                 return Err(Failure::EmptiesLastCopies(call.path.clone(), list(&lacking.first)));
+            }
+            // This comes last, since a salvage may just have frozen a copy.
+            let kept = named(&self.catalog, &self.stakes.remnants_on(&node).await?.into()).await;
+            if kept.count > 0 {
+                return Err(Failure::EmptiesRemnants(call.path.clone(), list(&kept.first)));
             }
         }
         self.drives.change(name, &call.path, DriveCommand::Add).await

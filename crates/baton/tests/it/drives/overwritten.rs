@@ -9,8 +9,10 @@ use super::{
     LoopDevice, NODES, Tenants, ask, cluster_with, command, configure, digest, folder, restart_all,
     wait_until_n1_answers,
 };
-use crate::control_edges::kill;
+use crate::control_edges::{kill, revive};
 use crate::harness::{GIB, MIB, TestCluster, fetch, run, wait_until};
+use crate::salvage::name_once_replaced;
+use crate::salvaged_snapshots::wait_until_level;
 
 #[test]
 fn a_node_without_its_data_folder_writes_nothing_to_drives_that_read_as_zeros() {
@@ -93,4 +95,35 @@ fn a_written_off_drive_is_not_emptied_unasked_while_no_node_has_its_blocks() {
     assert!(digest(&away) == before);
     let added = command(&cluster, "add --accept-data-loss", &away);
     assert!(added.contains(away.to_str().unwrap()));
+}
+
+/// L800.
+#[test]
+fn a_written_off_drive_is_not_emptied_unasked_while_it_may_have_a_remnants_blocks() {
+    let cluster = cluster_with(2, 1);
+    Tenants::fill(&cluster, 1, 8 * MIB);
+    let old = name_once_replaced(&cluster, "v0");
+    wait_until_level(&cluster.api, "v0");
+    kill(&cluster, &["n2", "n3"]);
+    cluster.baton("volume salvage v0 --node n1 --accept-data-loss").ok();
+    revive(&cluster, &["n2", "n3"]);
+    let wait_until_whole = || ["v0", &old].into_iter().for_each(|it| cluster.api.wait_healthy(it));
+    wait_until_whole();
+
+    kill(&cluster, &["n1"]);
+    let (drive, node) = (folder(&cluster, 1), || cluster.api.get("nodes/n1").ok::<Node>());
+    let away = drive.with_extension("away");
+    fs::rename(&drive, &away).unwrap();
+    fs::create_dir(&drive).unwrap();
+    cluster.process("n1").start().unwrap();
+    wait_until("it asked", || node().write_off.is_some());
+    cluster.baton("node drive write-off n1 --accept-data-loss").ok();
+    wait_until_n1_answers(&cluster);
+    wait_until_whole();
+
+    let before = digest(&away);
+    ask(&cluster, "", &away).refused(409, "a remnant of v0");
+    assert!(digest(&away) == before);
+    cluster.baton("volume discard v0").ok();
+    wait_until("it was added", || ask(&cluster, "", &away).status == 200);
 }
