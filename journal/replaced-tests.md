@@ -1609,3 +1609,9 @@ Model-reviewed: as strict for the new rule.
 | --- | --- | --- |
 | `python3 -m check` | It has vhost-user-blk guests, handovers, sizes in sectors and snapshots on full devices. `destroy-zone-in-move` waits for the move to begin, and `drain-zone` for the drain to succeed. | Model-reviewed: as strict, once only a 409 is taken for a removal that has ended. |
 | Its rule that targets don't flap | It was older than [balancing by load](headroom.md) and [the early relief of a filling node](bugs/W461-small-nodes-fill-first.md), and blamed faults for seven such handovers in two runs. It now allows one more change for each volume and fault, if that is a handover and the controller has logged such a move of that volume. | Model-reviewed: **looser** by that one change, and justified. A second, or a flap by failover, still fails. |
+## A hung set-up, and T262's mark
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `older_volumes_are_spread_under_load_once_the_cluster_is_finalised_and_then_outlast_a_zone` | Its first volume is made while one zone's nodes are drained. It used to wait, with no deadline, for one to be in two zones by chance (H800). | Model-reviewed: as strict. It has the same twelve volumes, assertions and deadlines. |
+| `no_target_moves_twice_while_the_racks_are_paused_by_turns` | It has no mark, and is what it was before T262. | None is needed. |

@@ -16,6 +16,7 @@ A revert went on without a member whose space was `Scarce` or worse. But a fill 
 ## Fix
 
 `Low` is enough. A node between 88% and 92% also stops its fills, and is still waited for until it has room, or until the next revert.
+We left that so. Neither I/O nor the next revert waits for that end.
 
 ## Tests
 

@@ -37,11 +37,16 @@ Both tests keep their data on that disk, and their set-up was slow too. So we ta
 ## With three suites at once
 
 Six tests failed within two minutes at c6e5d57a, while two other suites and a build of higher priority brought 32 cores to a load of 257. In the planted runs the benchmark's own driver was up to 1.2 s late.
-We take that for the cause, but traced none of them.
+Only their reports were kept. None shows a wrong answer, or needs another cause than a lack of CPU.
 
-| Test | What failed |
-| --- | --- |
-| `a_rebuild_keeps_its_pace_when_every_disk_is_slow`, `a_node_that_has_been_rebuilt_excuses_no_stall`, `a_snapshot_that_is_taken_disk_by_disk_is_caught` | Part of the workload could not be carried out |
-| `a_resend_that_is_applied_twice_is_caught` | With its bug planted, requests stalled for 11 s, and that bug was not seen |
-| `a_read_from_a_deposed_target_is_caught` | The planted bug was not seen |
-| `no_target_moves_twice_while_the_racks_are_starved_by_turns` | One moved twice, as in [T88](T88-a-harsh-shortage-still-moves-targets.md) |
+| Test | What failed | What its report shows |
+| --- | --- | --- |
+| `a_rebuild_keeps_its_pace_when_every_disk_is_slow` | Requests were left unanswered | Nine of the second node's eleven targets moved, so the rebuild had nearly ended. Its driver was only 20 ms late, so this is the least certain of the six |
+| `a_node_that_has_been_rebuilt_excuses_no_stall` | The same, with no bug planted | The cluster took 10.8 s to start, and the emptied node had under 6 s to start and be rebuilt |
+| `a_snapshot_that_is_taken_disk_by_disk_is_caught` | A snapshot was given up on | Three nodes got 0.09 cores together, and served an eighth of the load |
+| `a_resend_that_is_applied_twice_is_caught` | Reads stalled for up to 15 s, and the planted bug was not seen | The nodes got 0.08 cores. The reads were of 1 MiB, in the read-back |
+| `a_read_from_a_deposed_target_is_caught` | The planted bug was not seen | Cuts that are 100 ms apart came together, and the forced moves ended after them |
+| `no_target_moves_twice_while_the_racks_are_starved_by_turns` | One moved twice | A node that was to run for 5% of the time took 870 ms for a request. With a backlog, that is [T88](T88-a-harsh-shortage-still-moves-targets.md) |
+
+The first test has about twice the time that it needs. With a debug build at a raised priority and a load of about 70, the second node was killed sooner, in one run each.
+After 2.5 s and 3.5 s the run passed. After 1.5 s it failed as above.

@@ -67,10 +67,16 @@ fn older_volumes_are_spread_under_load_once_the_cluster_is_finalised_and_then_ou
     let cluster = TestCluster::adjusted(&shape, |cluster| {
         edit_controller(cluster, |it| it["founded_at_version"] = 20.into());
     });
-    let mut volumes = Vec::new();
-    while volumes.len() < 12 || volumes.iter().all(|it: &String| is_spread(&cluster, it)) {
-        volumes.push(create(&cluster.api, &format!("v{}", volumes.len())).name);
-    }
+    // If the nodes have joined zone after zone, placement by racks spreads every volume by chance.
+    // So the first is made without z3.
+    ["n3", "n6"]
+        .into_iter()
+        .for_each(|node| drop(cluster.baton(&format!("node drain {node}")).ok()));
+    let mut volumes = vec![create(&cluster.api, "v0").name];
+    ["n3", "n6"]
+        .into_iter()
+        .for_each(|node| drop(cluster.baton(&format!("node undrain {node}")).ok()));
+    volumes.extend((1..12).map(|it| create(&cluster.api, &format!("v{it}")).name));
     let crowded = Vec::from_iter(volumes.iter().filter(|it| !is_spread(&cluster, it)));
     let vm = json!({ "name": "vm", "host": "h1", "volumes": [crowded[0]] });
     let vm: baton_api::Attachment = cluster.api.post("attachments", vm).ok();
