@@ -38,6 +38,13 @@ On real processes, five nodes were stopped for 1 s by turns:
 A shard remembers a pause of 250 ms or more for 2 s. Twice its length is taken off each queue that the shard hears of meanwhile.
 A link that narrows just then is found up to 2 s later.
 
+The test's cluster was then stopped rack by rack, eight times a run, each after a hiccup of 30 to 100 ms. Old and new debug builds ran side by side, on a busy machine.
+
+| Three runs | Before | After |
+| --- | --- | --- |
+| Nodes that were judged sick | 3, 2, 0 | 0, 0, 0 |
+| Most changes of one target | 2, 2, 1 | 1, 1, 1 |
+
 Three or more hiccups in a row can still add up to a verdict, if the last is shorter than 250 ms. That was found by reading, and such a node is far slower than its peers for much of that second.
 
 ## Tests
