@@ -1556,6 +1556,7 @@ Model-reviewed: as strict with no zones, where each old rule reduces to what it 
 | Test | Change | Review |
 | --- | --- | --- |
 | `an_answer_from_before_a_forgotten_acknowledgement…` | Its seed 0 failed once reconnections changed the dice; seeds 1 to 39 passed. Node 1's acknowledgement had not reached the target within the story's 3 ms, so there was none to forget, and the write waited for the hung drive. The set-up now allows 10 ms. The later cut, the limit and the checks are at the same times as before. | Model-reviewed: as strict. The test was wrong: its story needs the acknowledgement to have arrived. The old disk returns 7 ms later, still long before the write reaches node 2, and the checks are the same. |
+
 ## A shared page's planted bug, which either of two judges may catch
 
 `a_shared_page_that_goes_with_its_first_row_is_caught` demanded the recount's message. Once promotion wrote in another order, the freed page was overwritten and read before the next recount, and the model said "damage from nowhere".
@@ -1603,12 +1604,14 @@ Model-reviewed: as strict for the new rule.
 | --- | --- | --- |
 | The two tests of a starved and lossy fleet that loses a rack | They have their old seeds and limits again, and no mark. But a narrow uplink now [fills a starved node's socket](bugs/T260-a-rack-lost-in-a-starved-and-lossy-fleet.md#the-write-of-113-s) between its turns. A third test has a seed that still fails, and is marked. | Model-reviewed: **not as strict,** since the world is kinder, but a truer model. Acceptable only because T260 stays open, with its failing seed. |
 | `short_bursts_of_many_volumes_leave_room_on_a_lone_follower` | Its set-up bursts once more if the follower ends only `Low`, as in seed 41 of 0 to 70. | Model-reviewed: as strict. The follower must still be `Scarce`, and the overwrite answered. |
+
 ## The independent check, for 0.4.0
 
 | Test | What had changed | Review |
 | --- | --- | --- |
 | `python3 -m check` | It has vhost-user-blk guests, handovers, sizes in sectors and snapshots on full devices. `destroy-zone-in-move` waits for the move to begin, and `drain-zone` for the drain to succeed. | Model-reviewed: as strict, once only a 409 is taken for a removal that has ended. |
 | Its rule that targets don't flap | It was older than [balancing by load](headroom.md) and [the early relief of a filling node](bugs/W461-small-nodes-fill-first.md), and blamed faults for seven such handovers in two runs. It now allows one more change for each volume and fault, if that is a handover and the controller has logged such a move of that volume. | Model-reviewed: **looser** by that one change, and justified. A second, or a flap by failover, still fails. |
+
 ## A hung set-up, and T262's mark
 
 | Test | What it does now | Review |
