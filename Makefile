@@ -2,7 +2,7 @@
 
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 BATON := $(TARGET)/release/baton
-CINDER := $(abspath $(TARGET))/cinder
+CINDER := "$(abspath $(TARGET))/cinder"
 
 # The pinned toolchain. It is used if it is installed, and nothing fetches it.
 RUST := 1.95.0
@@ -30,7 +30,7 @@ package: ## Build the Debian package under target/, guided by a profile of its o
 	@scripts/setup.sh package
 	rm -rf $(TARGET)/guided
 	scripts/train $(TARGET)/guided $(TARGET)/guided/baton.profdata
-	BATON_PROFILE=$(abspath $(TARGET))/guided/baton.profdata RUSTC_WRAPPER=$(CURDIR)/scripts/guided-rustc \
+	BATON_PROFILE="$(abspath $(TARGET))/guided/baton.profdata" RUSTC_WRAPPER="$(CURDIR)/scripts/guided-rustc" \
 		cargo build --release --locked --target-dir $(TARGET)/guided
 	deploy/debian/build $(TARGET)/guided/release/baton $(TARGET)
 
@@ -63,7 +63,7 @@ test-openstack: build ## Drive a real cluster through the real Cinder, installed
 	@scripts/setup.sh openstack
 	test -x $(CINDER)/bin/pip || python3 -m venv $(CINDER)
 	$(CINDER)/bin/pip install --quiet --editable './openstack[test]'
-	cd openstack && BATON=$(abspath $(BATON)) BATON_TEST_LOG=$(CINDER)/test.log PYTHONPATH=.. \
+	cd openstack && BATON="$(abspath $(BATON))" BATON_TEST_LOG=$(CINDER)/test.log PYTHONPATH=.. \
 		$(CINDER)/bin/python -m unittest --verbose $(ARGS)
 
 test-kubernetes: build ## Drive a real cluster through a real API server and two kubelets; needs root

@@ -1,11 +1,12 @@
 //! An agent's folders are read-only, emptied, in the way or hidden.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use baton_nbd_client::Client;
 
-use crate::harness::{Background, GIB, Ran, TestCluster, wait_until};
+use crate::harness::{BATON, Background, GIB, Ran, TestCluster, wait_until};
 
 fn wait_until_served(uri: &str) {
     wait_until("the export was back", || Client::connect(uri).is_ok());
@@ -96,12 +97,15 @@ fn a_socket_that_cannot_be_made_at_first_is_made_later_and_stops_no_other_export
 fn an_agent_refuses_a_folder_that_needs_a_link_in_a_private_tmp() {
     let cluster = TestCluster::start();
     move_sockets(&cluster, &"long".repeat(20));
-    let (dir, tmp) = (cluster.dir().display(), tempfile::tempdir().unwrap());
+    let tmp = tempfile::tempdir().unwrap();
     let private = format!("{}/systemd-private-0-baton-host.service-0/tmp", tmp.path().display());
-    // The cluster's own folder may be in /tmp.
-    let mounts = format!(
-        "cd {dir} && mkdir -p {private} && mount --bind {private} /tmp && mkdir -p {dir} && \
-         mount --no-canonicalize --bind . {dir} && exec timeout 30"
-    );
+    let mut mounts = format!("mkdir -p {private}");
+    // H510. The cluster's own folder may be in /tmp, and so may the program's.
+    for folder in [cluster.dir(), fs::canonicalize(BATON).unwrap().parent().unwrap()] {
+        if let Ok(it) = folder.strip_prefix("/tmp").map(Path::display) {
+            mounts += &format!(" && mount --mkdir --bind '/tmp/{it}' '{private}/{it}'");
+        }
+    }
+    mounts += &format!(" && mount --rbind {private} /tmp && exec timeout 30");
     Ran::from(&mut agent_under(&cluster, &mounts)).failed(1, "PrivateTmp");
 }
