@@ -268,6 +268,7 @@ Each has a file in [bugs/](bugs), whose name says what it was: how it showed, it
 [L461](bugs/L461-drives-of-zeros-pass-for-new.md), [L462](bugs/L462-drive-add-empties-a-last-copy.md), [L465](bugs/L465-a-killed-restore-without-its-attachment.md),
 [L466](bugs/L466-a-run-between-two-surveys.md), [L467](bugs/L467-pruned-for-a-namesake-with-as-much-data.md), [L771](bugs/L771-an-old-note-frees-a-stale-copy.md),
 [L800](bugs/L800-drive-add-empties-a-remnant.md).
+[L870](bugs/L870-libvirt-misses-a-switch.md).
 
 ### Wrong answers
 
@@ -434,6 +435,7 @@ Each has a file in [bugs/](bugs), whose name says what it was: how it showed, it
 [H620](bugs/H620-clones-that-free-a-base-only-together.md), [H621](bugs/H621-overwrites-exhaust-a-follower-that-is-not-needed.md), [H622](bugs/H622-overwrites-exhaust-one-of-two-followers-that-are-behind.md),
 [H640](bugs/H640-a-failing-log-drops-audit-lines.md), [H770](bugs/H770-a-pod-returns-to-a-fenced-node.md), [H772](bugs/H772-a-revert-waits-for-a-node-that-is-just-full.md),
 [H800](bugs/H800-a-zones-test-waits-for-a-chance.md).
+[H871](bugs/H871-checks-that-pass-a-slip.md).
 
 ### Stalls and needless moves
 
