@@ -1598,7 +1598,7 @@ Model-reviewed: as strict for the new rule.
 | The two tests of a starved and lossy fleet that loses a rack | Seeds 0 and 3 have changed places, and the test of seed 3 is marked as T260. | Model-reviewed: **weaker.** Seed 3's write of 11.3 s breaks the promise, and is excused below 11.5 s. The old test was not wrong. |
 | `no_target_moves_twice_while_the_racks_are_paused_by_turns` | It is marked as T262, and may fail with a second move. | **Weaker,** and not reviewed. The old test was not wrong. |
 
-## A starved node's sockets (T260), and a burst that ends short of full
+## A starved node's sockets (T260)
 
 | Test | What has changed | Review |
 | --- | --- | --- |

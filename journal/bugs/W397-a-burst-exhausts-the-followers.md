@@ -34,3 +34,6 @@ It also narrows [H215](H215-reboot-beside-full-followers.md) and [H216](H216-res
 ## Tests
 
 `a_burst_of_scattered_writes_leaves_room_on_followers_that_are_fuller_than_their_target` and `short_bursts_of_many_volumes_leave_room_on_a_lone_follower` fail without the fix.
+
+The second tells its story under seeds 0 to 7. Of seeds 8 to 70, seed 41 fails its set-up: the follower is `Scarce` for 50 ms, and then only `Low`, where the test wants `Scarce`. That is no fault of the product.
+A second burst was tried, and does not help, since a `Low` follower's volumes take no new data. So the test is unchanged.

@@ -435,17 +435,10 @@ fn short_bursts_of_many_volumes_leave_room_on_a_lone_follower() {
         world.request(Verb::Write, LEAD, 0..128);
         world.inflict(Fault::Kill(2), FOREVER);
         world.leave_for_copies(&[(1, 0)])?;
-        let burst = |world: &mut World, first: u64| {
-            for volume in world.volumes() {
-                world.request(Verb::Write, volume, first..first + EXTENT_SECTORS);
-            }
-            world.run_for(ms(5000))
-        };
-        burst(world, EXTENT_SECTORS)?;
-        // The writes that are withdrawn can leave it just short of full.
-        if space_of(world, 1) == Space::Low {
-            burst(world, 2 * EXTENT_SECTORS)?;
+        for volume in world.volumes() {
+            world.request(Verb::Write, volume, EXTENT_SECTORS..2 * EXTENT_SECTORS);
         }
+        world.run_for(ms(5000))?;
         assert_eq!(space_of(world, 1), Space::Scarce);
         let answered = world.answered();
         world.request(Verb::Write, LEAD, 0..8);
