@@ -103,3 +103,11 @@ None is beyond the noise. On such calm machines a request already takes little m
 
 On a second set of machines, `bare` served 88.2% of a million again. At 600,000 it served 97.3% with a p99 of 7.6 s, and even at 300,000 its p99 was 287 ms.
 There 2d836a9a served 99.7% of 600,000, with a p99 of 11.9 s against an echo's 45 ms. So on such machines the tail can be held only by keeping load off the slowest, and each of those must still log a copy of every write that it follows.
+
+## After running ahead and headroom
+
+bbf5c37f ran on the second set of machines, once at each load. At 600,000 it served 99.95%, with a write p50 of 18.6 ms and a p99 of 0.65 s, against an echo's 7.7 and 52 ms. The longest wait was 10.3 s, and no promise was broken.
+Its rack was cut at 53 s, and not 31. Of 7,168 changes of target, one volume had three. At a million the agents' counters show about 90.7% served, but the report was not fetched in time, so the checker's verdict is lost.
+
+Three questions are left, which only separate machines can answer. **Does the release keep every promise at a million? Do its targets go back to nodes that they left? And what is the highest load at which its p99 is within five times the echo's?**
+Twelve and forty nodes don't show the tail, which comes from the slowest few machines of a hundred.
