@@ -1618,3 +1618,9 @@ Model-reviewed: as strict for the new rule.
 | --- | --- | --- |
 | `older_volumes_are_spread_under_load_once_the_cluster_is_finalised_and_then_outlast_a_zone` | Its first volume is made while one zone's nodes are drained. It used to wait, with no deadline, for one to be in two zones by chance (H800). | Model-reviewed: as strict. It has the same twelve volumes, assertions and deadlines. |
 | `no_target_moves_twice_while_the_racks_are_paused_by_turns` | It has no mark, and is what it was before T262. | None is needed. |
+
+## Two bounds of balancing's model
+
+| Test | What had changed | Review |
+| --- | --- | --- |
+| `settle`, and the story of stolen cores, in `plan/src/headroom/tests.rs` | Before they landed, their author raised the late moves from 1% of 1,200 targets to 2%, and the needless ones from 20 to 60. | Model-reviewed: looser, and sound. Over 20 seeds the most were 18 and 48, so the first bounds would fail a correct planner. The new ones still lie below what [each missing rule](headroom.md#damping) gave: 2.9%, and 140. The planted bug moves 78,346. No target may go back, as before. |
