@@ -33,8 +33,9 @@ Each row is one run. No answer was wrong in any.
 | [Running ahead](running-ahead.md) of a slow or lossy follower | The quick nodes were killed, paused or emptied | 877,000 | No metric says |
 | [Balancing](headroom.md), as three nodes were slowed by turns | Kills and cuts within 20 ms of a transfer | 1,540,000 | 14 transfers |
 
-Two more runs of balancing had no kills. In one, 27 transfers sent no target back. In the other, one node lost all of its targets at once, and five went back to a node that they had left a minute before.
-The run with kills had such a moment too. We take both for a sick node's handovers, which [know nothing of earlier moves](headroom.md#what-stands-in-the-way), but we did not keep their logs.
+Four more runs of balancing had no kills, and slowed another node every 30 s. In the three whose transfers we compared, none of 76 sent a target back.
+**But in three of the four, a node lost all of its targets at once, and some went to a node that they had left,** as little as 26 s before. We kept the nodes' logs of one such run. Each of its returns came as a node was judged sick,
+and [such a handover](headroom.md#what-stands-in-the-way) may pick a former target. Each followed a new fault, so we do not count it as flapping.
 
 ## Held writes
 
