@@ -59,6 +59,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Masks of trimmed sectors](sector-masks.md): the edge of a trim is kept beside the map, and needs no room.
 - [A cold log](cold-log.md): why write-back in place overran a virtual disk, and where scattered blocks go instead.
 - [A long log](long-log.md) in its place writes less, and dirties more fresh space. So block devices [adopt segments](adopted-segments.md), and folders only [while the CPU is the limit](adopting-under-load.md). That entry has a write's stages, and what is left of its CPU.
+- [The CPU that was lost since 0.3.0](the-lost-cpu.md)
 - [Preallocated folders](preallocated-folders.md), and why io_uring's worker stays.
 - [Large reads, and a first fill](large-requests.md).
 - [Early direct writes](early-direct-writes.md), which later commits overlap.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Current. It adds to [adopted segments](adopted-segments.md), and changes the rules of [spinning](spinning.md) and of [spaced turns](spaced-turns.md).
+Current, but [the longest gap is 400 µs again](the-lost-cpu.md). It adds to [adopted segments](adopted-segments.md), and changes the rules of [spinning](spinning.md) and of [spaced turns](spaced-turns.md).
 
 ## Problem
 

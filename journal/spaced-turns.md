@@ -2,7 +2,7 @@
 
 ## Status
 
-Current, but for [the longest gap, which is 300 µs, and a limit on deep queues](adopting-under-load.md).
+Current, but for [a limit on deep queues](adopting-under-load.md).
 
 ## Problem
 
