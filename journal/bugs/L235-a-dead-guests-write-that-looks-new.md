@@ -68,4 +68,4 @@ With no word from a hypervisor, a dead guest's write and a good one's are the sa
 No way was found for a dead guest's write to land. Six cases ran on real devices, under Linux 6.1.197. The guest left a direct or a buffered write, and another program kept its device open. The agent then ran on, crashed or handed over.
 The source's write was there each time, after `finish` too.
 
-Only the agent's memory says which devices a renewal has retired. So a restarted agent does offer the old device a connection, and it is the kernel that refuses, with EINVAL. An older kernel may not, and none was tried.
+A restarted agent did offer the old device a connection, and only the kernel refused it. That became [L850](L850-an-old-kernel-revives-a-retired-device.md).

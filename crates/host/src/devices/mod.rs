@@ -15,7 +15,7 @@ mod kernel;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::os::unix::fs::symlink;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
@@ -171,7 +171,7 @@ struct Keeper {
     /// Once for each order.
     renewals: Vec<Generation>,
     /// The backends of devices that a renewal has disconnected, and that somebody still has open. They get no
-    /// successors yet, since nothing would tell two devices of one backend apart.
+    /// successors yet, since nothing would tell two devices of one backend apart. Each has a [mark](mark_of).
     retired: BTreeSet<PathBuf>,
     /// Why a device that is wanted can't be used.
     problems: BTreeMap<Disk, String>,
@@ -245,7 +245,7 @@ impl Keeper {
                 && !self.retired.contains(&link)
             {
                 if link.is_symlink() {
-                    fs::remove_file(&link)?;
+                    fs::rename(&link, mark_of(&link))?;
                 }
                 self.kernel.disconnect(index)?;
                 self.retired.insert(link);
@@ -275,15 +275,24 @@ impl Keeper {
     /// Brings the kernel and the links in line with what is wanted.
     fn round(&mut self) -> io::Result<()> {
         let mut devices = kernel::devices()?;
+        for (link, index) in &devices {
+            // An earlier run has retired it, and may have ended before the disconnect.
+            if !self.retired.contains(link) && mark_of(link).is_symlink() {
+                self.kernel.disconnect(*index)?;
+                self.retired.insert(link.clone());
+            }
+        }
         self.retired.retain(|link| devices.remove(link).is_some());
         // In case it has been removed. If that fails, so does the reading below.
         fs::create_dir(self.sockets.links()).ok();
         let device = |disk: &Disk| devices.get(&self.link(disk)).copied();
         // First, since a stale link could lead to the device that is connected next.
         let ended: BTreeSet<_> = self.ended.iter().map(|disk| self.link(disk)).collect();
+        let marks: BTreeSet<_> = self.retired.iter().map(|link| mark_of(link)).collect();
         for link in fs::read_dir(self.sockets.links())? {
             let link = link?.path();
-            let is_right = devices.get(&link).map(|it| it.path()) == fs::read_link(&link).ok();
+            let is_right = devices.get(&link).map(|it| it.path()) == fs::read_link(&link).ok()
+                || marks.contains(&link);
             if !is_right || ended.contains(&link) {
                 fs::remove_file(link)?;
             }
@@ -335,6 +344,12 @@ impl Keeper {
     fn link(&self, (generation, volume): &Disk) -> PathBuf {
         self.sockets.link(*generation, volume)
     }
+}
+
+/// What a retired device's link is renamed to, so that the agent's next run offers it no connection either.
+/// Linux before 6.14 may take that, and then send what the dead guest had left in its cache.
+fn mark_of(link: &Path) -> PathBuf {
+    link.with_file_name(format!("retired.{}", link.file_name().unwrap_or_default().display()))
 }
 
 /// Another process does it. A thread that waited for the device could not be ended, so after a crash it would

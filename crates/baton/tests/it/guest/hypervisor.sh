@@ -163,4 +163,23 @@ wait_until is_sent "$there"
 echo migrate >/tmp/h1.domain
 wait $held
 has "$there" 1; has "$there" 6; has "$there" 7
+
+echo "A restarted agent offers a dead guest's device no connection, which an older kernel would take (L850)"
+back=$(baton attachment connect vm b back --host h1 --device --dir /cluster)
+exec 3<"$back"
+: >/cluster/logs/h1.log
+echo "start $back" >/tmp/h1.domain
+put "$there" 0
+refuse put "$back" 2 & dead=$!
+wait_until grep -q 'writes are held' /cluster/logs/h1.log
+echo destroy >/tmp/h1.domain
+wait $dead
+crash h1
+: >/cluster/logs/h1.log
+start h1
+wait_until grep -q "can't serve a device" /cluster/logs/h1.log
+refuse sh -c 'dmesg | grep "cannot reconfigure"'
+exec 3<&-
+wait_until has "$back" 6
+[ "$(ls "${back%/*}")" = "${back##*/}" ]
 pass
