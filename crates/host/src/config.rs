@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::path::PathBuf;
 
+use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,8 +36,8 @@ pub struct Config {
     /// Kubelet's folder, such as `/var/lib/kubelet`. See docs/KUBERNETES.md.
     ///
     /// The agent then asks each of KubeVirt's launchers whether its guest has left, without which a busy
-    /// VM can't migrate. It is off since it takes a thread for each VM, and the right to enter that
-    /// folder. Turn it on for hosts that run KubeVirt (journal/kubernetes.md).
+    /// VM can't migrate. It is off since it takes a thread for each VM, and the agent must run as root.
+    /// Turn it on for hosts that run KubeVirt (journal/kubernetes.md).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kubelet: Option<PathBuf>,
     /// The longest wait that it spins through, while it serves one busy disk. The default is
@@ -59,6 +60,11 @@ pub enum ConfigError {
     GroupWithoutFolder,
     #[error("`kubelet` must be an absolute path, such as \"/var/lib/kubelet\"")]
     RelativeKubelet,
+    #[error(
+        "with `kubelet` the agent must run as root, or no launcher's libvirt would answer it: put \
+         kubelet.conf beside devices.conf, as KUBERNETES.md says"
+    )]
+    KubeletWithoutRoot,
     #[error("`socket_group` is {0:?}, but this machine has no such group")]
     UnknownGroup(String),
 }
@@ -78,6 +84,8 @@ impl Config {
             Err(ConfigError::GroupWithoutFolder)
         } else if self.kubelet.as_ref().is_some_and(|it| it.is_relative()) {
             Err(ConfigError::RelativeKubelet)
+        } else if self.kubelet.is_some() && !geteuid().is_root() {
+            Err(ConfigError::KubeletWithoutRoot)
         } else {
             self.socket_group_id().map(drop)
         }

@@ -10,6 +10,9 @@ for host in h1 h2; do
     printf 'devices = true\nkubelet = "/kubelet"\n' >>"$(config $host)"
     start $host
 done
+echo "An agent that no launcher would answer does not start (H851)"
+refuse unshare -U baton host run --config "$(config h1)" 2>/refusal
+grep -q 'must run as root' /refusal
 baton csi controller --no-attacher --socket /Controller --dir /cluster --retry-for 120 2>/cluster/logs/controller.log &
 start_plug_in() {
     rm -f /Node
