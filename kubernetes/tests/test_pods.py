@@ -2,7 +2,7 @@
 
 import signal
 
-from .machine import wait_until
+from .machine import run, wait_until
 from .scene import Pod, Scene, Vm, can_put
 
 OUT_OF_SERVICE = {"key": "node.kubernetes.io/out-of-service", "effect": "NoExecute"}
@@ -78,6 +78,16 @@ class Pods(Scene):
         self.kubernetes.kubelets["h1"].signal(signal.SIGCONT)
         self.assertTrue(third.running().can("grep -q heir /ext4/it && grep -q heir /xfs/it"))
         self.assertTrue(third.can("echo third | tee /ext4/it /xfs/it && sync /ext4/it /xfs/it"))
+
+    def test_a_file_system_that_has_shut_down_is_let_go(self) -> None:
+        """As a fenced one does at its next write (H852)."""
+        claims = [self.claim("xfs", "ReadWriteOncePod", "xfs", mib=320)]
+        first = Pod(self, "first", "h1", claims).running()
+        self.assertTrue(first.can("echo kept >/xfs/it && sync /xfs/it"))
+        run("xfs_io", "-x", "-c", "shutdown", first.folder / f"volumes/kubernetes.io~csi/{self.volume('xfs')}/mount")
+        self.assertFalse(first.can("stat /xfs"))
+        first.delete()
+        self.assertTrue(Pod(self, "second", "h1", claims).running().can("grep -q kept /xfs/it"))
 
     def test_io_goes_on_while_the_plug_ins_are_dead_and_their_successors_catch_up(self) -> None:
         claims = [self.claim("a"), self.claim("files", "ReadWriteOnce", "ext4")]

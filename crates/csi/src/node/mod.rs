@@ -195,7 +195,8 @@ impl Node {
         required("the volume's id", &request.volume_id)?;
         let (target, _busy) =
             (path("the target path", &request.path)?, self.busy.take(&request.path)?);
-        if mounts::device_at(target)?.is_some() && !target.is_dir() {
+        // XFS that has shut down answers with an error, and must be unmounted all the same.
+        if matches!(mounts::device_at(target), Ok(Some(_))) && !target.is_dir() {
             // One that has been fenced can save nothing, and must go all the same.
             if let Err(error) = fs::File::open(target).and_then(|it| it.sync_all()) {
                 warn!(volume = request.volume_id, %error, "can't sync a device");
