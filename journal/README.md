@@ -692,7 +692,7 @@ Each has a file in [bugs/](bugs), whose name says what it was: how it showed, it
   [H506](bugs/H506-a-drained-node-is-rebuilt.md), [H507](bugs/H507-controllers-disagree-on-upkeep.md), [H508](bugs/H508-a-check-passes-a-bad-config.md), [H509](bugs/H509-the-live-pages-search.md),
   [H455](bugs/H455-a-blocked-log-drops-audit-lines.md), [H504](bugs/H504-a-guest-stays-paused-unnoticed.md),
   [H530](bugs/H530-overwrites-take-a-full-nodes-last-slabs.md),
-  [H595](bugs/H595-too-many-missed-rewinds.md), [H620](bugs/H620-clones-that-free-a-base-only-together.md), [H621](bugs/H621-overwrites-exhaust-a-follower-that-is-not-needed.md), [H622](bugs/H622-overwrites-exhaust-one-of-two-followers-that-are-behind.md), [H770](bugs/H770-a-pod-returns-to-a-fenced-node.md), [H851](bugs/H851-a-launcher-does-not-know-the-agents-user.md), [H852](bugs/H852-a-dead-xfs-is-never-unpublished.md), [H772](bugs/H772-a-revert-waits-for-a-node-that-is-just-full.md), [H640](bugs/H640-a-failing-log-drops-audit-lines.md),
+  [H595](bugs/H595-too-many-missed-rewinds.md), [H620](bugs/H620-clones-that-free-a-base-only-together.md), [H621](bugs/H621-overwrites-exhaust-a-follower-that-is-not-needed.md), [H622](bugs/H622-overwrites-exhaust-one-of-two-followers-that-are-behind.md), [H770](bugs/H770-a-pod-returns-to-a-fenced-node.md), [H851](bugs/H851-a-launcher-does-not-know-the-agents-user.md), [H852](bugs/H852-a-dead-xfs-is-never-unpublished.md), [H853](bugs/H853-a-growth-stops-the-devices-thread.md), [H772](bugs/H772-a-revert-waits-for-a-node-that-is-just-full.md), [H640](bugs/H640-a-failing-log-drops-audit-lines.md),
   [H500](bugs/H500-the-benchmarks-libvirt-names-no-disk.md).
 - **Stalls:** [T1](bugs/T1-long-trims.md), [T2](bugs/T2-bursts-move-targets.md), [T3](bugs/T3-one-long-request.md),
   [T4](bugs/T4-large-packets-lost.md), [T5 and T8](bugs/T5-a-hosts-narrow-link.md), [T6](bugs/T6-long-writes-on-slow-drives.md),

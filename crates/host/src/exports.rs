@@ -227,8 +227,9 @@ impl Exports {
 
     /// Answers the commands that need wait no longer.
     pub fn conclude(&mut self, agent: &mut Agent, frontend: &mut Frontend) {
-        for &generation in self.devices.iter().flat_map(Devices::retiring) {
-            frontend.hang_up_on_devices(generation);
+        if let Some(devices) = &mut self.devices {
+            devices.retiring().iter().for_each(|it| frontend.hang_up_on_devices(*it));
+            devices.review_holds(|it| agent.is_held(it));
         }
         if !(self.untried.is_empty() && self.waiting.is_empty() && self.finishing.is_empty()) {
             self.review_waiting(agent, frontend);
@@ -316,7 +317,8 @@ impl Exports {
 
     fn present(&mut self, generation: Generation, agent: &Agent) {
         if let Some(devices) = &mut self.devices {
-            devices.present(&agent.exported(generation).expect("it is exported"));
+            let export = agent.exported(generation).expect("it is exported");
+            devices.present(&export, agent.is_held(generation));
         }
     }
 

@@ -40,6 +40,8 @@ const DEAD_CONNECTION_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 /// so. It bounds the stall after an agent's restart, which would otherwise be 30 s.
 const RESEND_INTERVAL: Duration = Duration::from_secs(3);
 
+const SYSFS_SECTOR_BYTES: u64 = 512;
+
 type Attribute = Nlattr<u16, Buffer>;
 
 /// The N of `/dev/nbdN`.
@@ -49,6 +51,11 @@ pub struct Index(u32);
 impl Index {
     pub fn path(self) -> PathBuf {
         format!("/dev/nbd{}", self.0).into()
+    }
+
+    pub fn size_bytes(self) -> io::Result<u64> {
+        let sectors = fs::read_to_string(format!("/sys/block/nbd{}/size", self.0))?;
+        Ok(sectors.trim_end().parse::<u64>().map_err(failure)? * SYSFS_SECTOR_BYTES)
     }
 
     pub fn resend_promptly(self) -> io::Result<()> {
@@ -83,26 +90,32 @@ impl Kernel {
     /// Gives a connection that is past its handshake to a device that is free.
     pub fn connect(&self, backend: &Path, socket: &UnixStream, size_bytes: u64) -> io::Result<()> {
         let settings = [
+            identifier(backend),
+            size(size_bytes),
+            sockets(socket),
             attribute(ATTR_BLOCK_SIZE_BYTES, &baton_core::agent::SECTOR_BYTES.to_ne_bytes()),
             attribute(ATTR_SERVER_FLAGS, &SERVER_FLAGS.to_ne_bytes()),
             // With any other timeout, a request that the agent holds would cost the connection.
             attribute(ATTR_TIMEOUT, &0_u64.to_ne_bytes()),
             attribute(ATTR_DEAD_CONN_TIMEOUT, &DEAD_CONNECTION_TIMEOUT.as_secs().to_ne_bytes()),
         ];
-        self.command(CMD_CONNECT, served_by(backend, socket, size_bytes).chain(settings))
+        self.command(CMD_CONNECT, settings.into_iter())
     }
 
-    /// Sets the device's size. The kernel takes the connection only if it has lost its own, and does
-    /// not say whether it did. It refuses if the device has another backend by now.
-    pub fn reconfigure(
-        &self,
-        Index(index): Index,
-        backend: &Path,
-        socket: &UnixStream,
-        size_bytes: u64,
-    ) -> io::Result<()> {
-        let index = attribute(ATTR_INDEX, &index.to_ne_bytes());
-        self.command(CMD_RECONFIGURE, served_by(backend, socket, size_bytes).chain([index]))
+    /// The kernel takes the connection only if it has lost its own, and does not say whether it did.
+    pub fn reconnect(&self, index: Index, backend: &Path, socket: &UnixStream) -> io::Result<()> {
+        self.reconfigure(index, backend, sockets(socket))
+    }
+
+    /// A newer kernel first waits for all of the device's requests, and takes no other command meanwhile.
+    pub fn resize(&self, index: Index, backend: &Path, size_bytes: u64) -> io::Result<()> {
+        self.reconfigure(index, backend, size(size_bytes))
+    }
+
+    /// The kernel refuses if the device has another backend by now.
+    fn reconfigure(&self, index: Index, backend: &Path, change: Attribute) -> io::Result<()> {
+        let index = attribute(ATTR_INDEX, &index.0.to_ne_bytes());
+        self.command(CMD_RECONFIGURE, [index, identifier(backend), change].into_iter())
     }
 
     /// All of the device's I/O fails from now on. Its index is not reused while anyone has it open.
@@ -125,18 +138,17 @@ impl Kernel {
     }
 }
 
-fn served_by(
-    backend: &Path,
-    socket: &UnixStream,
-    size_bytes: u64,
-) -> impl Iterator<Item = Attribute> {
+fn identifier(backend: &Path) -> Attribute {
+    attribute(ATTR_BACKEND_IDENTIFIER, format!("{}\0", backend.display()).as_bytes())
+}
+
+fn size(bytes: u64) -> Attribute {
+    attribute(ATTR_SIZE_BYTES, &bytes.to_ne_bytes())
+}
+
+fn sockets(socket: &UnixStream) -> Attribute {
     let descriptor = attribute(SOCK_FD, &socket.as_raw_fd().to_ne_bytes());
-    [
-        attribute(ATTR_BACKEND_IDENTIFIER, format!("{}\0", backend.display()).as_bytes()),
-        attribute(ATTR_SIZE_BYTES, &size_bytes.to_ne_bytes()),
-        nested(ATTR_SOCKETS, &nested(SOCK_ITEM, &descriptor)),
-    ]
-    .into_iter()
+    nested(ATTR_SOCKETS, &nested(SOCK_ITEM, &descriptor))
 }
 
 fn attribute(kind: u16, value: &[u8]) -> Attribute {

@@ -45,6 +45,8 @@ enum Order<Caller> {
     Locate(Caller, Disk),
     EndStrays(Caller, Vec<Disk>),
     Renew(Generation),
+    /// These are now all the generations whose writes are held.
+    Held(Vec<Generation>),
     Sync(DiskKey, String),
 }
 
@@ -63,6 +65,7 @@ pub struct Devices<Caller> {
     /// Once for each renewal whose old devices may still be connected.
     retiring: Vec<Generation>,
     syncing: Vec<DiskKey>,
+    held: Vec<Generation>,
     answers: VecDeque<Answer<Caller>>,
 }
 
@@ -78,16 +81,27 @@ impl<Caller: Send + 'static> Devices<Caller> {
         thread::Builder::new()
             .name("devices".to_owned())
             .spawn(move || keeper.run(&inbox, report))?;
-        let (retiring, syncing, answers) = Default::default();
-        Ok(Self { orders, reports, made_at, retiring, syncing, answers })
+        let (retiring, syncing, held, answers) = Default::default();
+        Ok(Self { orders, reports, made_at, retiring, syncing, held, answers })
     }
 
     /// Takes in an export whose socket is listening, or its new disks and sizes.
-    pub fn present(&mut self, export: &Export) {
+    pub fn present(&mut self, export: &Export, is_held: bool) {
         if export.snapshot.is_none() {
+            if is_held && !self.held.contains(&export.grant.generation) {
+                self.held.push(export.grant.generation);
+                self.send(Order::Held(self.held.clone()));
+            }
             self.made_at.entry(export.grant.generation).or_insert_with(baton_net::now);
             let volumes = export.volumes.iter().map(|volume| volume.name.clone()).collect();
             self.send(Order::Present(export.grant.generation, volumes));
+        }
+    }
+
+    /// A device grows only once its writes are no longer held, since the kernel would wait for those.
+    pub fn review_holds(&mut self, is_held: impl Fn(Generation) -> bool) {
+        if self.held.extract_if(.., |it| !is_held(*it)).count() > 0 {
+            self.send(Order::Held(self.held.clone()));
         }
     }
 
@@ -173,6 +187,7 @@ struct Keeper {
     /// The backends of devices that a renewal has disconnected, and that somebody still has open. They get no
     /// successors yet, since nothing would tell two devices of one backend apart. Each has a [mark](mark_of).
     retired: BTreeSet<PathBuf>,
+    held: Vec<Generation>,
     /// Why a device that is wanted can't be used.
     problems: BTreeMap<Disk, String>,
 }
@@ -180,8 +195,17 @@ struct Keeper {
 impl Keeper {
     fn new(sockets: Sockets) -> io::Result<Self> {
         fs::create_dir_all(sockets.links())?;
-        let (wanted, ended, renewals, retired, problems) = Default::default();
-        Ok(Self { kernel: Kernel::open()?, sockets, wanted, ended, renewals, retired, problems })
+        let (wanted, ended, renewals, retired, held, problems) = Default::default();
+        Ok(Self {
+            kernel: Kernel::open()?,
+            sockets,
+            wanted,
+            ended,
+            renewals,
+            retired,
+            held,
+            problems,
+        })
     }
 
     fn run<Caller>(
@@ -206,6 +230,7 @@ impl Keeper {
                         sweeps.push(caller);
                     }
                     Order::Renew(generation) => self.renewals.push(generation),
+                    Order::Held(generations) => self.held = generations,
                     Order::Sync(key, volume) => {
                         let report = report.clone();
                         sync_aside(self.link(&(key.generation, volume)), move || {
@@ -325,9 +350,7 @@ impl Keeper {
         socket.set_read_timeout(None)?;
         socket.set_write_timeout(None)?;
         let index = match device {
-            Some(index) => {
-                self.kernel.reconfigure(index, &link, &socket, size_bytes).map(|()| index)?
-            }
+            Some(index) => self.kernel.reconnect(index, &link, &socket).map(|()| index)?,
             None => {
                 self.kernel.connect(&link, &socket, size_bytes)?;
                 kernel::devices()?.remove(&link).ok_or(io::ErrorKind::NotFound)?
@@ -337,6 +360,13 @@ impl Keeper {
             index.resend_promptly()?;
             symlink(index.path(), &link)?;
             info!(link = %link.display(), device = %index.path().display(), "presenting");
+        }
+        // Last, since the requests that it waits for need the connection.
+        if index.size_bytes()? != size_bytes {
+            if self.held.contains(&disk.0) {
+                return Err(io::Error::other("it can grow only once its migration has ended"));
+            }
+            self.kernel.resize(index, &link, size_bytes)?;
         }
         Ok(())
     }
