@@ -269,9 +269,7 @@ Each has a file in [bugs/](bugs), whose name says what it was: how it showed, it
 [L436](bugs/L436-rot-that-nobody-had-found.md), [L450](bugs/L450-a-detach-meets-a-handover.md), [L460](bugs/L460-a-write-off-at-a-start-reads-no-copy.md),
 [L461](bugs/L461-drives-of-zeros-pass-for-new.md), [L462](bugs/L462-drive-add-empties-a-last-copy.md), [L465](bugs/L465-a-killed-restore-without-its-attachment.md),
 [L466](bugs/L466-a-run-between-two-surveys.md), [L467](bugs/L467-pruned-for-a-namesake-with-as-much-data.md), [L771](bugs/L771-an-old-note-frees-a-stale-copy.md),
-[L850](bugs/L850-an-old-kernel-revives-a-retired-device.md),
-[L800](bugs/L800-drive-add-empties-a-remnant.md).
-[L870](bugs/L870-libvirt-misses-a-switch.md).
+[L800](bugs/L800-drive-add-empties-a-remnant.md), [L850](bugs/L850-an-old-kernel-revives-a-retired-device.md), [L870](bugs/L870-libvirt-misses-a-switch.md).
 
 ### Wrong answers
 
@@ -434,12 +432,11 @@ Each has a file in [bugs/](bugs), whose name says what it was: how it showed, it
 [H500](bugs/H500-the-benchmarks-libvirt-names-no-disk.md), [H501](bugs/H501-a-locked-bucket-refuses-backups.md), [H502](bugs/H502-a-batch-too-large-for-etcd.md),
 [H503](bugs/H503-etcds-errors-read-as-no-answer.md), [H504](bugs/H504-a-guest-stays-paused-unnoticed.md), [H505](bugs/H505-a-detach-takes-a-writing-guests-disk.md),
 [H506](bugs/H506-a-drained-node-is-rebuilt.md), [H507](bugs/H507-controllers-disagree-on-upkeep.md), [H508](bugs/H508-a-check-passes-a-bad-config.md),
-[H509](bugs/H509-the-live-pages-search.md), [H510](bugs/H510-a-test-hides-its-own-program.md), [H530](bugs/H530-overwrites-take-a-full-nodes-last-slabs.md), [H595](bugs/H595-too-many-missed-rewinds.md),
-[H620](bugs/H620-clones-that-free-a-base-only-together.md), [H621](bugs/H621-overwrites-exhaust-a-follower-that-is-not-needed.md), [H622](bugs/H622-overwrites-exhaust-one-of-two-followers-that-are-behind.md),
-[H640](bugs/H640-a-failing-log-drops-audit-lines.md), [H770](bugs/H770-a-pod-returns-to-a-fenced-node.md), [H772](bugs/H772-a-revert-waits-for-a-node-that-is-just-full.md),
-[H851](bugs/H851-a-launcher-does-not-know-the-agents-user.md), [H852](bugs/H852-a-dead-xfs-is-never-unpublished.md), [H853](bugs/H853-a-growth-stops-the-devices-thread.md),
-[H800](bugs/H800-a-zones-test-waits-for-a-chance.md).
-[H871](bugs/H871-checks-that-pass-a-slip.md).
+[H509](bugs/H509-the-live-pages-search.md), [H510](bugs/H510-a-test-hides-its-own-program.md), [H530](bugs/H530-overwrites-take-a-full-nodes-last-slabs.md),
+[H595](bugs/H595-too-many-missed-rewinds.md), [H620](bugs/H620-clones-that-free-a-base-only-together.md), [H621](bugs/H621-overwrites-exhaust-a-follower-that-is-not-needed.md),
+[H622](bugs/H622-overwrites-exhaust-one-of-two-followers-that-are-behind.md), [H640](bugs/H640-a-failing-log-drops-audit-lines.md), [H770](bugs/H770-a-pod-returns-to-a-fenced-node.md),
+[H772](bugs/H772-a-revert-waits-for-a-node-that-is-just-full.md), [H800](bugs/H800-a-zones-test-waits-for-a-chance.md), [H851](bugs/H851-a-launcher-does-not-know-the-agents-user.md),
+[H852](bugs/H852-a-dead-xfs-is-never-unpublished.md), [H853](bugs/H853-a-growth-stops-the-devices-thread.md), [H871](bugs/H871-checks-that-pass-a-slip.md).
 
 ### Stalls and needless moves
 
