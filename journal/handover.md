@@ -80,7 +80,9 @@ With fio, and 30 restarts:
 | 25 VMs of three disks, twelve nodes | 53 | 88 | 132 | 10 | 42, 62 |
 | The same | 16 | 23 | 33 | 0 | 7, 12 |
 
-So restarts passed 100 ms only on a machine so busy that requests took 42 without one. A release build, and a host with hundreds of shards to dial, have not been measured.
+So restarts passed 100 ms only on a machine so busy that requests took 42 without one. A host with hundreds of shards to dial has not been measured.
+
+The same test ran once with a release build of ea70865d, at a load of about 60 and a raised priority. Of its 116 restarts the worst took 43 ms when calm, 45 in a failover, 50 in a migration and 23 in a hold.
 
 The packaged unit was run by hand under systemd 252, in an emulated machine. One connection outlived three reloads, three restarts and a SIGTERM, and closed at a stop.
 There a restart took about 1.5 times as long as a reload. It has not been timed on real hardware.

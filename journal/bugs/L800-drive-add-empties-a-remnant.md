@@ -19,4 +19,4 @@ While the node has a remnant, a drive that is not blank needs `accept_data_loss`
 
 ## Tests
 
-`a_written_off_drive_is_not_emptied_unasked_while_it_may_have_a_remnants_blocks`.
+`a_written_off_drive_is_not_emptied_unasked_while_it_may_have_a_remnants_blocks`. Without the fix, its call gets 200.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, with no test. It is most likely the fault of the simulator's judge. Nothing is lost, and no answer is wrong.
+Open. It is most likely the fault of the simulator's judge. Nothing is lost, and no answer is wrong.
 
 ## How it showed
 
@@ -23,3 +23,8 @@ The judge should not count an echo that is too old to show life. That loosens it
 9122880 fails in the same way with no pause, and there the judge is at fault. That run demotes with no delay too.
 The target got the agreement and then the restarted voter's heartbeat, in one turn. It demoted the voter on the first, and gave the vote back 2 ms later.
 The judge looks only after the turn, and so took the absence to have ended before the demotion. It should judge by the inputs that came before the entry.
+
+## Tests
+
+`a_target_that_pauses_as_the_member_returns_does_not_demote_it` is expected to fail. It stages the second seed's order of inputs, with a pause of 20 ms, and five of six seeds showed it.
+With a pause of 1.5 s none did, so the first seed's story has no test.

@@ -87,6 +87,21 @@ fn an_agreement_that_the_members_return_overtook_does_not_count_in_its_next_abse
     });
 }
 
+/// The target wakes to the agreement, and to the member's heartbeats behind it.
+#[test]
+fn a_target_that_pauses_as_the_member_returns_does_not_demote_it() {
+    baton_known_bug::known_bug!("T171" fails with "can't spare a node or rack");
+    tell_of_one(|world| {
+        rest(world)?;
+        world.demote_after(Some(ms(4000)));
+        world.inflict(Fault::Pause(ABSENT), FOREVER);
+        assert!(world.run_until_sent(ms(8000), Kind::MissesToo)?.is_some());
+        world.heal()?;
+        world.inflict(Fault::Pause(TARGET), ms(20));
+        world.run_for(ms(1000))
+    });
+}
+
 /// T128. The member's backlog arrives all at once. In some of these runs the target asks on reading its
 /// first message, and a heartbeat behind that ends the absence.
 #[test]
