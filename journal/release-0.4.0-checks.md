@@ -48,8 +48,9 @@ These promises are new or changed since 0.3.0:
 | `--heavy`, 6 minutes, seed 404 | 125 to 60 | 12 | 2,661,540 | 3,046; 718 | 9.6 s | **Failed:** three changes of target |
 | `--vms 4 --vhost-vms 4`, 9 minutes, seed 405 | 125 to 80 | 65 | 613,210 | 2,355; 575 | 2.2 s | **Failed:** three changes of target |
 | `--heavy`, other faults, the new rule, 6 minutes, seed 406 | 60 | 26 | 2,246,929 | 2,482; 624 | 4.8 s | Passed |
+| `--zones --nodes 7`, with the faults of `--heavy` that fill nothing, 7 minutes, seed 407 | 55 to 110 | 31 | 706,126 | 2,614; 625 | 3.5 s | **Failed:** [T880](bugs/T880-a-drain-hands-targets-to-a-sick-node.md), which is new |
 
-No answer was wrong in any. Each of the ten changes was a handover. The controller's log has nine as transfers of a busy target, and one as a move off a node that was over 60% full.
+No answer was wrong in any. Each of the ten changes in seeds 402, 404 and 405 was a handover. The controller's log has nine as transfers of a busy target, and one as a move off a node that was over 60% full.
 One went to a node that had been the volume's target two minutes before, and whose replica had been rebuilt since. The guide says half an hour. The 9.6 s came while two devices were full, on a machine with four times more work than cores.
 
 ### The second judge
