@@ -161,11 +161,14 @@ wait_until has "$there" 7
 put "$there" 6 & held=$!
 wait_until is_sent "$there"
 # A newer kernel would wait for that write before it grew the device, and serve no other meanwhile (H853).
-refuse baton volume grow b --size 128M --dir /cluster --retry-for 0
+baton volume grow b --size 128M --dir /cluster --retry-for 120 & growth=$!
+wait_until grep -q 'can grow only once' /cluster/logs/h2.log
+kill -0 $growth
 has_size "$there" $((64 << 20))
 echo migrate >/tmp/h1.domain
 wait $held
-wait_until has_size "$there" $((128 << 20))
+wait $growth
+has_size "$there" $((128 << 20))
 has "$there" 1; has "$there" 6; has "$there" 7
 
 echo "A restarted agent offers a dead guest's device no connection, which an older kernel would take (L850)"
