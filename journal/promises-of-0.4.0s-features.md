@@ -56,6 +56,5 @@ Each was tried once, with three controllers on etcd.
 
 ## Leads that were not followed
 
-- A qcow2 that is cut within its last cluster passes `qemu-img check`, and would be imported with zeros there. Our one try cut only padding.
 - `move-in` was tried only on virtio disks in files: not on Ceph, SCSI or full nodes.
 - `node check` and `join` pass a drive that another running node has open.
