@@ -54,7 +54,11 @@ Each was tried once, with three controllers on etcd.
 | `join --drives`, and `node check` | [Two slips passed](bugs/H871-checks-that-pass-a-slip.md) |
 | Zones come to nine loaded nodes, and are then lost | Kept, through 31 faults |
 
+## On the release's candidate
+
+One more run of each was made on accb0e27, and no answer was wrong: L870's two cases, eight of the 56, 44 stale copies, adoption under 19 power cuts and with a return to 0.3.0, running ahead, and the operators' tools.
+
 ## Leads that were not followed
 
 - `move-in` was tried only on virtio disks in files: not on Ceph, SCSI or full nodes.
-- `node check` and `join` pass a drive that another running node has open.
+- `node check` and `join` pass a drive that another running node has open. The check waits 2 s for each such drive.
