@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It was found after the last change to 0.4.0's code. No answer is wrong.
+Fixed. No answer is wrong.
 
 ## How it showed
 
@@ -12,14 +12,18 @@ On three nodes with twelve written volumes, n2 was stopped and resumed until it 
 
 ## Cause
 
-`control/upkeep/drain.rs` picks the heir at random among the replicas that are active and up, and does not ask whether one is sick. A verdict outlasts its cause by about 2 s.
+`control/upkeep/drain.rs` picked the heir at random among the replicas that are active and up, and did not ask whether one was sick. A verdict outlasts its cause by about 2 s.
 
 While n2 was still being stopped, the drain was refused in two runs of three, since n2 was behind. A node that is sick and keeps up would not be spared so, by reading.
 
-## The fix to try
+## Fix
 
-Prefer an heir whose last report has no verdict, and take a sick one only if there is no other.
+A target is offered to a healthy heir, or else to one that is recovering, and to a sick one only if there is no other.
+The controller can't tell whether an heir is current, or in touch with the target. So after twelve rounds, which take 3 s or more, it picks among all of them as before. Otherwise one healthy heir that keeps refusing would hold up the drain.
+
+The transfers of the balancer already pass over a shard that is not healthy, and so does a target that picks its own successor. One that ends the balancer's move goes to the heir that was chosen when the move began.
 
 ## Tests
 
-None. The check shows it when a drain follows `stutter-node` at once.
+`a_target_is_offered_to_a_sick_heir_only_if_no_better_one_takes_it`, for the choice alone.
+The story on three nodes moved 6 of 16 targets twice in three runs of a release build before the fix, and 0 of 41 in six runs of a debug build after it.
