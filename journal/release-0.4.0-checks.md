@@ -84,3 +84,15 @@ Two fixes that no second person had tried held too. [W458](bugs/W458-a-restore-d
 
 K22, K30, K41, K42 and K66 were read for a small fix, and for an argument that there is none. None has either, so all stay known issues.
 A controller that refused uninvited names would make K41's test pass, and leave the hole: nodes and hosts would still take any certificate of the leaked key.
+
+## At accb0e27, the first candidate
+
+It differs from the last only by T880's fix.
+
+**The cases:** 145 of 154 runs passed, and the same eight failed in their set-up. **[T204](bugs/T204-merges-disturb-neighbours.md)'s failed:** a snapshot's deletion raised a neighbour's write p99 from 1.7 to 6.3 ms, or 3.6 times, where it allows 3.
+It asks for a quiet machine, and the load average was 80. At ea70865d it had passed with 2.4 times, from a noisier 5.1 ms.
+
+**The second judge** ran eight scenarios for up to 60 s each, and found no wrong answer. Seven kept every promise: `random-power`, `random-etcd`, `random-lineage-power`, `random-tight-drives`, `full`, `exact-full` and `resets`.
+In `random-catalog` a stale guest's held writes waited 12 s, since the catalog was lost just before their abort. That is [the stated wait for a call](../docs/LIMITS.md#waiting), and breaks the 10 s.
+
+**The check** passed a minute of three kinds of fault, with seed 408.
