@@ -111,3 +111,37 @@ Its rack was cut at 53 s, and not 31. Of 7,168 changes of target, one volume had
 
 Three questions are left, which only separate machines can answer. **Does the release keep every promise at a million? Do its targets go back to nodes that they left? And what is the highest load at which its p99 is within five times the echo's?**
 Twelve and forty nodes don't show the tail, which comes from the slowest few machines of a hundred.
+
+## The release
+
+accb0e27 ran on a third set of machines, once at each load. [The guide](../docs/PERFORMANCE.md#on-a-hundred-nodes) has the figures. The rack was cut after 26, 31 and 28 s.
+
+- **It keeps every promise at a million,** over 75 million requests. It served 82.1% with a rack lost, where `bare` served 86.1% with none. At 600,000 `bare` had a p99 of 346 ms. We stopped it before its run at 300,000 had ended.
+- **Targets do go back:** 155, 45 and 16 of 40,200. The report does not say which were failovers, and which came from sick nodes. Either may pick a former target.
+- **No load that we tried has a p99 within five times the echo's.** It was 21 times at 600,000, and 10 times at 350,000. There the longest wait, 26 s, misses the goal too.
+
+| Phase, s: half; 90%; the last hypervisor | 1,000,000 | 600,000 | 350,000 | The limit |
+| --- | --- | --- | --- | --- |
+| The fill | 12.3; 15.1; 15.8 | 9.9; 11.1; 11.4 | 9.4; 10.4; 10.6 | 9.9, as above |
+| The load | 100; 103; 108 | 75.6; 76.3; 77.0 | 75.1; 76.0; 77.3 | 75, or 87 at a million |
+| The moves | 62; 72; 86 | 61.5; 62.3; 63.7 | 61.2; 62.2; 63.5 | 62 |
+| Reading back | 2.8; 3.5; 15.2 | 2.5; 3.0; 5.9 | 3.0; 3.5; 6.0 | Not counted |
+
+At a million, before the cut, the median node ran Baton on 1.26 cores, its tunnel on 0.79 and the kernel's threads on 0.48, and had 2.2 idle. The tunnel is one thread, so it is near its limit.
+
+### The tail is the lost rack, beside a slow machine
+
+| The median second's write p99, ms | Before the cut | After it |
+| --- | --- | --- |
+| 600,000 | 211 | 1,345 |
+| 350,000 | 58 | 978 |
+
+So with all racks, 350,000 was within twice the echo's 34 ms, and 600,000 about four times its 50. The echo did not change at the cut.
+
+At 350,000, **all 153 of the slowest 1% of disks had one replica in the lost rack, and another on n11,** from which neighbours took three of six cores throughout. Before the cut n11 had no targets, and its volumes could commit without it.
+After it, those disks' requests took a median of 231 ms, though n11's echo took 29. At 600,000, 143 of 153 had a replica in the lost rack, and 104 one on a node that had just lost a core.
+
+Running ahead and balancing both need a third replica to turn to. Two things might help, and neither has been tried:
+
+- **Find where 29 ms become 231.** We suspect that a path's credit is too small when its round trips vary so much.
+- **Rebuild at once beside a sick node.** Such volumes now wait out the same grace as any other.
