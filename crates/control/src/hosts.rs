@@ -185,11 +185,16 @@ impl Hosts {
         self.command(HostId::named(host), command).await.map(drop)
     }
 
-    /// Waits for a live host only. Any other is reconciled when it is back.
-    pub async fn unexport(&self, grant: Grant) {
-        let command = Command::Unexport { generation: grant.generation };
-        let answer = self.links.command_if_alive(Party::Host(grant.host), command);
-        drop(tokio::time::timeout(UNEXPORT_TIMEOUT, answer).await);
+    /// Waits for a live host only. Any other is reconciled when it is back. Returns whether it has answered.
+    pub async fn unexport(&self, grant: Grant) -> bool {
+        unexport(&self.links, grant).await
+    }
+
+    /// For a host that has missed that, once the catalog has dropped the export. If it came back sooner,
+    /// it was reconciled with the old row, and has kept the export.
+    pub fn unexport_again(&self, grant: Grant) {
+        let links = self.links.clone();
+        tokio::spawn(async move { unexport(&links, grant).await });
     }
 
     pub fn check_up(&self, host: HostId) -> Result<()> {
@@ -210,4 +215,10 @@ impl Hosts {
     pub fn host_name(&self, host: HostId) -> String {
         format!("host {}", self.fleet.roster().host_name(host))
     }
+}
+
+async fn unexport(links: &Links, grant: Grant) -> bool {
+    let command = Command::Unexport { generation: grant.generation };
+    let answer = links.command_if_alive(Party::Host(grant.host), command);
+    matches!(tokio::time::timeout(UNEXPORT_TIMEOUT, answer).await, Ok(Some(_)))
 }

@@ -392,13 +392,15 @@ impl UnderWay<'_> {
         if self.migration.state == State::Switched && matches!(wish, Wish::Switch | Wish::Finish) {
             self.tell_destination().await;
         }
+        let mut maybe_open = Vec::new();
         if self.migration.state == State::Switched && wish == Wish::Finish {
-            self.detach_source().await?;
+            maybe_open = self.detach_source().await?;
         }
         if self.migration.state != before {
             self.transaction.put(&self.migration);
             self.transaction.commit().await?;
         }
+        maybe_open.into_iter().for_each(|grant| self.hosts.unexport_again(grant));
         let Migration { state, holds_writes, attachment, .. } = &self.migration;
         if *holds_writes
             && before == State::Open
@@ -592,14 +594,16 @@ impl UnderWay<'_> {
         }
     }
 
-    async fn detach_source(&mut self) -> Result<()> {
+    /// Returns the exports that the source has not said that it has closed.
+    async fn detach_source(&mut self) -> Result<Vec<Grant>> {
         let Migration { from, disks, .. } = &self.migration;
         let grants: Vec<_> = generations(disks).into_iter().map(|old| grant(from, old)).collect();
         let releases = release_source(self.targets, &self.migration, &self.volumes);
         let unexports: Vec<_> = grants.iter().map(|&grant| self.hosts.unexport(grant)).collect();
-        tokio::join!(releases, join_all(unexports)).0?;
+        let (released, are_closed) = tokio::join!(releases, join_all(unexports));
+        released?;
         self.record_end(State::Finished, &grants);
-        Ok(())
+        Ok(grants.into_iter().zip(are_closed).filter(|it| !it.1).map(|it| it.0).collect())
     }
 
     fn record_end(&mut self, state: State, over: &[Grant]) {

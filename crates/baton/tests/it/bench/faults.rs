@@ -102,6 +102,12 @@ fn a_restarted_agent_carries_on_and_its_old_writes_never_land_late() {
     survives("agents-killed", 0..=0);
 }
 
+/// H801.
+#[test]
+fn a_zombies_disks_are_closed_though_its_agent_restarts_as_its_migration_is_finished() {
+    Outcome::clean("faults/zombie-restarted");
+}
+
 #[test]
 fn vhost_user_disks_keep_every_promise_through_the_faults_of_hosts() {
     assert_eq!(survives("vhost-user", 0..=0).get("errors"), 0.0);
