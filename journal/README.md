@@ -436,8 +436,9 @@ Each has a file in [bugs/](bugs), whose name says what it was: how it showed, it
 [H509](bugs/H509-the-live-pages-search.md), [H510](bugs/H510-a-test-hides-its-own-program.md), [H530](bugs/H530-overwrites-take-a-full-nodes-last-slabs.md),
 [H595](bugs/H595-too-many-missed-rewinds.md), [H620](bugs/H620-clones-that-free-a-base-only-together.md), [H621](bugs/H621-overwrites-exhaust-a-follower-that-is-not-needed.md),
 [H622](bugs/H622-overwrites-exhaust-one-of-two-followers-that-are-behind.md), [H640](bugs/H640-a-failing-log-drops-audit-lines.md), [H770](bugs/H770-a-pod-returns-to-a-fenced-node.md),
-[H772](bugs/H772-a-revert-waits-for-a-node-that-is-just-full.md), [H800](bugs/H800-a-zones-test-waits-for-a-chance.md), [H801](bugs/H801-a-restarted-source-keeps-its-export.md), [H851](bugs/H851-a-launcher-does-not-know-the-agents-user.md),
-[H852](bugs/H852-a-dead-xfs-is-never-unpublished.md), [H853](bugs/H853-a-growth-stops-the-devices-thread.md), [H871](bugs/H871-checks-that-pass-a-slip.md).
+[H772](bugs/H772-a-revert-waits-for-a-node-that-is-just-full.md), [H800](bugs/H800-a-zones-test-waits-for-a-chance.md), [H801](bugs/H801-a-restarted-source-keeps-its-export.md),
+[H851](bugs/H851-a-launcher-does-not-know-the-agents-user.md), [H852](bugs/H852-a-dead-xfs-is-never-unpublished.md), [H853](bugs/H853-a-growth-stops-the-devices-thread.md),
+[H871](bugs/H871-checks-that-pass-a-slip.md).
 
 ### Stalls and needless moves
 
