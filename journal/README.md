@@ -470,4 +470,4 @@ Each has a file in [bugs/](bugs), whose name says what it was: how it showed, it
 [T203](bugs/T203-walks-in-one-turn.md), [T204](bugs/T204-merges-disturb-neighbours.md), [T205](bugs/T205-the-scrub-misses-its-week.md),
 [T215](bugs/T215-a-lossy-follower-holds-writes.md), [T220](bugs/T220-a-long-shortage-of-cpu.md), [T230](bugs/T230-a-reboot-beside-a-node-with-one-drive-left.md),
 [T239](bugs/T239-missing-blocks-in-one-record.md), [T260](bugs/T260-a-rack-lost-in-a-starved-and-lossy-fleet.md), [T261](bugs/T261-a-pause-that-nobody-remembers.md),
-[T262](bugs/T262-a-paused-node-is-taken-for-a-slow-link.md), [T880](bugs/T880-a-drain-hands-targets-to-a-sick-node.md).
+[T262](bugs/T262-a-paused-node-is-taken-for-a-slow-link.md), [T880](bugs/T880-a-drain-hands-targets-to-a-sick-node.md), [T890](bugs/T890-balancing-in-a-test-of-overload.md).

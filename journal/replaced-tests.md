@@ -1624,3 +1624,9 @@ Model-reviewed: as strict for the new rule.
 | Test | What had changed | Review |
 | --- | --- | --- |
 | `settle`, and the story of stolen cores, in `plan/src/headroom/tests.rs` | Before they landed, their author raised the late moves from 1% of 1,200 targets to 2%, and the needless ones from 20 to 60. | Model-reviewed: looser, and sound. Over 20 seeds the most were 18 and 48, so the first bounds would fail a correct planner. The new ones still lie below what [each missing rule](headroom.md#damping) gave: 2.9%, and 140. The planted bug moves 78,346. No target may go back, as before. |
+
+## Overload beside balancing
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `overload_is_pushed_back_and_changes_no_target_but_for_balance` | It allowed no change of target. It now allows up to 16 handovers, if none goes back ([T890](bugs/T890-balancing-in-a-test-of-overload.md)). `overload_changes_no_target_with_no_controller` has the same load, and allows none. | Model-reviewed: as strict for every change that nodes start by themselves, though the test with no controller has no migrations. **Looser** for those that a controller orders, which the documented balancing justifies. A history can't tell balancing from another handover. |
