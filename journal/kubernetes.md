@@ -75,3 +75,55 @@ All of `make test-kubernetes` first ran at 2d836a9a, in 19 minutes on a very bus
 
 Four claims then each passed through a dozen pods on two nodes, while a plug-in or a controller was killed every 8 s. They were ext4, xfs and both kinds of block device. No pod synced its write, and two in five were deleted by force. Each found its predecessor's.
 One pod that returned to a fenced node never started, which was [H770](bugs/H770-a-pod-returns-to-a-fenced-node.md).
+
+## The check before 0.4.0
+
+One who had not written the driver ran all of it again. The machine's load was between 45 and 170 throughout, on 32 cores.
+
+**The guide was followed on two emulated Debian 12 machines,** each with the package, systemd, containerd, kubelet and real nbd devices. The image came from the Containerfile, and the chart's pods ran as pods.
+Each launcher had its own unprivileged libvirt. Its guest was a boot sector that counts on two disks and checks them, since a kernel would hardly boot under two emulators.
+
+| Found | Why no test had |
+| --- | --- |
+| [H851](bugs/H851-a-launcher-does-not-know-the-agents-user.md): as the guide had it, no busy VM could migrate | Every test ran the agent as root |
+| [H852](bugs/H852-a-dead-xfs-is-never-unpublished.md): a dead XFS kept its claim for ever | H770's test gets there only by chance, and then did |
+| [H853](bugs/H853-a-growth-stops-the-devices-thread.md): a tenant could stop its host's attaching | Only Linux 6.1 had been tried |
+| [L850](bugs/L850-an-old-kernel-revives-a-retired-device.md): a dead guest's write could land | That kernel refuses what older ones take |
+
+A wrong guess: a disk that is unplugged and plugged in again seemed bound to meet its old device, which its pin keeps open. It gets a new generation, and so a new link.
+
+The trials on those machines ran once each, on the code from before the four fixes, with `kubelet.conf` from the second row on.
+
+| Trial | Result |
+| --- | --- |
+| Block, ext4 and xfs claims grown in use; a larger restore; a clone beside its source | Right sizes and contents |
+| Three migrations of the busy guest | Each switched by libvirt's word alone, and the guest counted on |
+| Every plug-in killed, and then `helm upgrade` to another tag of the same image | No error, and the same connections and devices. A pod's round of synced writes took 0.37 s at the median before, 0.40 and 0.41 s meanwhile, and at most 0.75, 0.56 and 1.24 s |
+| A target that sends 32 large writes at once, and has its disk grown, while it is held | A neighbour's rounds took 0.37 s, and at most 2.4 s. A new claim was attached there meanwhile. The target was deleted in 8 s, and the guest counted on |
+| A pod makes a device node for another's disk | It can't open it |
+| A running node is put out of service, and later loses power and returns | Its pod got EIO after round 3,546. The heir had all of those, and so did a pod back on that node |
+| The source's node loses power in mid-move | Open until the VM was deleted, and then aborted. The disks had 10,647; the last read before the cut was 10,645 |
+| Statistics | Kubelet reported them for block, ext4 and xfs |
+
+csi-sanity 5.7 ran there too, also before the fixes: 84 passed and none failed, for file systems and for block devices. It skipped 23 for what the driver does not offer, and has one pending itself.
+Both of `make test`'s guests also passed by hand on Linux 6.12, after the fixes.
+
+H770's test with kubelets fails on a build from before its fix, with the third pod pending, so it tests what it says. Its step in the guest was only read: without the fix that call gets "is not staged".
+
+| Hazard | Shown by |
+| --- | --- |
+| A retry meets a dead guest's write, or the old VolumeAttachments | `test_a_retry_has_devices_of_its_own…`, and L235's step on real devices |
+| A hot-plug pod is replaced, or evicted | `test_plugged_disks_outlive_their_pods…` |
+| A target with a held write can't die | `test_a_target_with_a_held_write_can_be_deleted`, and by hand on real devices |
+| The last answer is lost | `test_a_migration_whose_last_answer_is_lost…` |
+| An idle source has lost its disks, and KubeVirt keeps it | `test_a_source_that_has_lost_its_disks…` |
+| The agent hears late, or never | `test_a_departure_counts…` and `test_a_departure_that_its_agent_has_missed…`; the second also by hand, as H851 |
+| The source writes one disk, and a stale target another | `hold_a_write`, and the model's first wrong variant |
+| Straight back | `test_an_idle_vm_moves_and_comes_straight_back` |
+| Two nodes want one shared claim | `test_a_second_node_waits…` |
+| A frozen node is out of service | `test_a_node_that_is_out_of_service_is_fenced`, and by hand |
+| A buffered write at a detach | A step of `a_device_outlives_its_agent…` |
+| A new disk at the destination, or during a migration | `test_a_target_gets_no_disk…` and `test_a_disk_is_plugged_in_only_after…` |
+| Post-copy | `test_a_guest_writes_during_post_copy`. One that fails was not tried |
+| A plug-in or the agent restarts | `test_io_goes_on_while_the_plug_ins_are_dead…`, `a_device_outlives_its_agent…`, and by hand |
+| The source's node dies | Only by hand |

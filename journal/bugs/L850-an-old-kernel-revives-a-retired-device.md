@@ -25,6 +25,11 @@ A retired device's link is renamed to `retired.NAME`, and stays so until the dev
 
 The same steps then kept the source's write, on the same kernel. If somebody empties the folder of links as well, only the kernel's refusal is left.
 
+## What is left
+
+An agent heeds the marks of every device in its kernel, and not only of its own. So of two agents on one kernel, as in the tests' guests, each disconnects the other's retired device once more.
+If it were delayed between reading the mark and that, it could hit the successor, whose I/O would then fail. That was never seen. The cure is to ask `generation_at` as well, and came too late for 0.4.0.
+
 ## Tests
 
 The last step of `a_device_outlives_its_agent_and_ends_with_its_export` demands that the kernel is never asked.
