@@ -110,6 +110,17 @@ Both of `make test`'s guests also passed by hand on Linux 6.12, after the fixes.
 
 H770's test with kubelets fails on a build from before its fix, with the third pod pending, so it tests what it says. Its step in the guest was only read: without the fix that call gets "is not staged".
 
+**The suite, from a fresh clone and a fresh install of its programs, on the release candidate accb0e27:** all 23 tests that need no sidecars passed, in a run of 29 minutes.
+The machine's panic and overcommit settings, cgroups and loop devices were as before. The three tests with the official sidecars failed, and looking into that showed two faults of the harness:
+
+- A sidecar exits when its controller is killed, as an earlier test does, and nothing started it again.
+- The provisioner prefers `KUBECONFIG` to its option, so it had always run as an admin. The API server's audit log showed that.
+
+With the first mended, the three passed after such a kill. With both, they passed under the chart's rights. Those runs had the second candidate, which adds T880's fix. The whole suite was not run again.
+The audit logs show every right of the chart in use, but for `get` on three kinds that it may list anyway.
+
+200 claims were bound and attached after 49.3, 49.3 and 49.1 s on that candidate, at a load of 36 to 46. One run before the fixes took 50.3 s, at about 70. An earlier debug build took 50.1 s, and 21 s with a controller manager that may make 500 calls a second.
+
 | Hazard | Shown by |
 | --- | --- |
 | A retry meets a dead guest's write, or the old VolumeAttachments | `test_a_retry_has_devices_of_its_own…`, and L235's step on real devices |
