@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, but for the limit below. 0.3.0 has the same calls.
+Open in part: see what is left, which has no test, since the tests' kernel is 6.1. 0.3.0 has the same calls.
 
 ## How it showed
 
