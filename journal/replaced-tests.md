@@ -1603,7 +1603,6 @@ Model-reviewed: as strict for the new rule.
 | Test | What has changed | Review |
 | --- | --- | --- |
 | The two tests of a starved and lossy fleet that loses a rack | They have their old seeds and limits again, and no mark. But a narrow uplink now [fills a starved node's socket](bugs/T260-a-rack-lost-in-a-starved-and-lossy-fleet.md#the-write-of-113-s) between its turns. A third test has a seed that still fails, and is marked. | Model-reviewed: **not as strict,** since the world is kinder, but a truer model. Acceptable only because T260 stays open, with its failing seed. |
-| `short_bursts_of_many_volumes_leave_room_on_a_lone_follower` | Its set-up bursts once more if the follower ends only `Low`, as in seed 41 of 0 to 70. | Model-reviewed: as strict. The follower must still be `Scarce`, and the overwrite answered. |
 
 ## The independent check, for 0.4.0
 
