@@ -10,6 +10,7 @@ A sweep of new seeds failed 9100450 with "a move has not ended". Power failed wh
 Three shards said that they waited. The simulated operator trusts only those that could have committed a write with the absent voter, which left out the destination. So the volume stayed down (B7).
 
 Two faults are enough: a voter dies and the destination reboots, while the configuration is joint. That lasts for one commit.
+It also happens the other way round, as in [seed 64022275](../seeds-of-0.4.0.md): voters that have rebooted wait for a dead destination, whose vote the target has only logged.
 
 ## Cause
 
