@@ -208,6 +208,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Replaced tests](replaced-tests.md): each test that was changed after it failed, and the verdict on it.
 - [What the fixes cost](what-the-fixes-cost.md): speed before and after them, and each one's price.
 - [What the fixes changed](what-the-fixes-changed.md) for users, before release 0.1.0.
+- [The figures of 0.4.0](release-0.4.0-figures.md): every run, beside 0.3.0 and Ceph.
 - [The figures of 0.2.0](release-figures.md): every run, beside two earlier versions, the floor and Ceph.
 - [Figures up to release 0.1.0](earlier-figures.md), with the runs on separate machines; and [a million IOPS](a-million.md).
 - [Where the time goes](where-the-time-goes.md) at full size, beside what the machines allow.

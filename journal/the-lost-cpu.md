@@ -22,7 +22,7 @@ All runs were in memory, in turns, on 32 virtual cores that did nothing else. No
 | The committed profile | 2,588, 2,448, 2,640 | 699, 785, 658 | 1,716, 2,519, 1,529 |
 | A profile of this very code | 2,735, 2,706, 2,796 | 629, 646, 615 | 1,507, 1,747, 1,476 |
 
-**So the drain had lost nothing in its code.** The [profile](guided-build.md) was a few commits old, and much of it no longer applied.
+**So in these runs the profile was all of the loss** (but see the end). The [profile](guided-build.md) was a few commits old, and much of it no longer applied.
 In 0.3.0, 72% of the samples in the program itself fell in the section `.text.hot`, and most of the rest were ciphers and sums in assembly. Here it was under half.
 `Shard::handle_message`, `Shard::begin_turn`, the store's `submit` and `Endpoint::send` had all been compiled with no profile, although it had their names.
 LLVM drops a function's profile if its branches differ after early inlining, and our build hides that warning. The fresh profile was recorded beside two compilers, so load while training does little harm.
@@ -55,3 +55,4 @@ A profile is recorded after the last change to the code, however small that is.
 
 - We suspected seven changes to the code. One look at the binary's sections would have shown the cause.
 - We had priced 100 µs of gap at 2%, from shards that were nearly full. Those at two thirds of the peak have more empty turns to lose.
+- **Not all of it came back.** In [the release's runs](release-0.4.0-figures.md), with gaps of 400 µs and a committed profile that does apply, the drain is still 5% below 0.3.0, `peak-faults` 6% and the peak 2%. Those drains ran for 60 s, and their profile came from a busy machine. Which of the two matters was not traced, so load while training may do harm after all. The gap's 6% was measured in one unit only, and may be nearer 2% in the release's build.
