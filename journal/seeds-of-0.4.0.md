@@ -1,6 +1,6 @@
 # New seeds for release 0.4.0
 
-**Status:** a record. The aim was 50,000 new seeds on the final elections and changes of members. **It was missed.** A seed costs one to two core-seconds, and the machine was busy with the release.
+**Status:** a record. The aim was 50,000 new seeds on the final elections and changes of members. **It had not been reached when the release's commit was made.** A seed costs one to two core-seconds, and the machine was busy with the release.
 
 ## What ran
 
@@ -9,7 +9,7 @@ The seeds count up from 64000000, and each ran once, in an optimised build with 
 | Code | Ordinary | `--zones` | `--handovers` | `--calm` | In all | Failed |
 | --- | --- | --- | --- | --- | --- | --- |
 | 3295cc4e and 95a339b9, before the fix of T262 | 3,800 | 1,200 | 600 | 600 | 6,200 | 3 |
-| e73ccfc6 and later, with the release's `core`, `plan`, `store` and `proto` | 13,950 | 4,750 | 2,400 | 2,400 | 23,500 | 5 |
+| e73ccfc6 and later, with the release's `core`, `plan`, `store` and `proto` | 15,750 | 5,350 | 2,650 | 2,800 | 26,550 | 5 |
 
 ## What failed
 
