@@ -90,9 +90,21 @@ A controller that refused uninvited names would make K41's test pass, and leave 
 It differs from the last only by T880's fix.
 
 **The cases:** 145 of 154 runs passed, and the same eight failed in their set-up. **[T204](bugs/T204-merges-disturb-neighbours.md)'s failed:** a snapshot's deletion raised a neighbour's write p99 from 1.7 to 6.3 ms, or 3.6 times, where it allows 3.
-It asks for a quiet machine, and the load average was 80. At ea70865d it had passed with 2.4 times, from a noisier 5.1 ms.
+It asks for a quiet machine, and the load average was 80. At ea70865d it had passed with 2.4 times, from a noisier 5.1 ms. On a quiet machine it then passed once, from 0.92 to 1.86 ms.
 
 **The second judge** ran eight scenarios for up to 60 s each, and found no wrong answer. Seven kept every promise: `random-power`, `random-etcd`, `random-lineage-power`, `random-tight-drives`, `full`, `exact-full` and `resets`.
 In `random-catalog` a stale guest's held writes waited 12 s, since the catalog was lost just before their abort. That is [the stated wait for a call](../docs/LIMITS.md#waiting), and breaks the 10 s.
 
 **The check** passed a minute of three kinds of fault, with seed 408.
+
+## At dfcee0de, the second candidate
+
+It lacks only [H801](bugs/H801-a-restarted-source-keeps-its-export.md)'s fix.
+
+**The cases:** all 146 runs that still apply passed, and so did the four that were adapted. With T880's fix, none of 23 targets moved twice, in four runs.
+
+**The check was to run for 30 minutes, and failed after 22, in the last of its 144 faults.** It had `--zones --nodes 7`, seed 409, and every fault but those that fill devices, while the full CI ran beside it.
+
+- **Its own nodes were too small.** Two faults of `--heavy` each leave a new VM behind, and those had come to 175 MiB. When a dead node was then retired, the other node of its zone had to hold every volume in 512 MiB.
+  It filled up, clones got 507, 18 volumes stayed degraded, and the removal waited. The API named the cause and the remedy. So give such a run `--cores-per-node 2`, which doubles the room.
+- **The judge had not finished with its record of 900 MB when this was written,** so this entry says nothing of that run's answers.
