@@ -191,6 +191,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [The independent check](independent-check.md), and [each promise as it stood before 0.2.0](promises-checked.md).
 - [The 134 promises against a record of 0.2.0](promises-of-0.2.0.md): kept, broken by which bug, or not checked; and [again after the first fixes](promises-at-7bba9298.md), [after the second](promises-at-952269f7.md), and [after the third](promises-at-a09337d3.md).
 - [The promises at c6e5d57a](promises-at-c6e5d57a.md): the record's check, and attacks on zones, resets, the hook and sizes in sectors.
+- [Releasing 0.4.0](release-0.4.0.md): upgrades from old releases, the package, and the seal.
 - [The checks of release 0.4.0](release-0.4.0-checks.md): what judges each promise, and every run, the failed ones too.
 - [New seeds for release 0.4.0](seeds-of-0.4.0.md): how many ran, and the cause of each failure.
 - [Attacks on the new features of 0.4.0](promises-of-0.4.0s-features.md): moving in, adoption, balancing, the hook and operators' tools.
