@@ -15,7 +15,7 @@ All of it ran on one machine of 32 cores, at a load of 30 to 170, with data in m
 | Check | Commit | Result |
 | --- | --- | --- |
 | The full CI | 9ae0e75d | 2,863 of 2,865 tests passed. The two failures are [H801](bugs/H801-a-restarted-source-keeps-its-export.md), since fixed, and [T890](bugs/T890-balancing-in-a-test-of-overload.md), whose test was replaced |
-| [A loaded roll](#the-roll) from 0.3.0, back, forward again, and the finalisation | ea70865d, dfcee0de | Both passed, over 626,000 and 538,000 requests. The longest wait in a roll was 0.31 and 0.16 s. On ef8b2f19 the three rolls passed, and the finalisation had not been reached when this was written |
+| [A loaded roll](#the-roll) from 0.3.0, back, forward again, and the finalisation | ea70865d, dfcee0de, ef8b2f19 | All passed, over 626,000, 538,000 and 583,000 requests. The longest wait in a roll was 0.31, 0.16 and 0.39 s |
 | What 0.1.0, 0.2.0 and 0.3.0 stored, killed with two migrations open | ea70865d, accb0e27 | All read back, with qcow2 chains and repositories: at the start, after finalising, and after a rebuild of the catalog |
 | [0.3.0's interface](#what-a-script-for-030-sees) | ea70865d, accb0e27, dfcee0de | One break, which the changelog has |
 | `make deny`'s checks | 4a4fc3ae, a6c59f49 | Passed, once it was told to accept that chrono is unmaintained. The advisories were a copy of 2027-01-01, since the machine can't fetch them |
@@ -26,7 +26,7 @@ All of it ran on one machine of 32 cores, at a load of 30 to 170, with data in m
 | `make package` in such a clone, and `demo.toml` from its package | e6392951 | Passed |
 | `cargo install --git file://… --locked baton` | 9ae0e75d | It built, and `drain.toml --load 0.25` had no violation in 369,000 requests. At a load of 70 its write p99 was 2.0 s |
 | `make seal-samples` | 317bbb15 | The samples' tests then passed four times of four |
-| [The rehearsal](#the-rehearsal) | accb0e27, dfcee0de | **The first run failed** in its set-up. The second passed its set-up and 6 of its 11 trials, and **had not ended** when this was written |
+| [The rehearsal](#the-rehearsal) | accb0e27, dfcee0de | **The first run failed** in its set-up. The second passed its set-up and 8 of its 11 trials, and **was stopped** for lack of time |
 
 ## The roll
 
@@ -75,8 +75,8 @@ in the second run it took 60% of its machine's one CPU, its reads took 150 to 28
 0.4.0 asks no more of etcd than 0.3.0 did. Three idle controllers made 1,773 calls in 20 s against 1,702, and ten invitations 255 against 250.
 Without emulation, each of three nodes was drained, restarted and undrained in 7 s, at version 21 with three controllers.
 
-**The second run,** at a load of 30 to 120, passed both installations and the first six trials, up to the migration of a guest by libvirt under AppArmor.
-The seventh, a hypervisor's reboot, had taken eight minutes when time ran out. The machine had booted again, but did not answer ssh within 25 s.
+**The second run,** at a load of 30 to 120, passed both installations and the first eight trials, a migration by libvirt under AppArmor and a hypervisor's reboot among them.
+It was stopped after 32 minutes, in the ninth, whose write beside a full disk had succeeded.
 We looked into its machines during the maintenance day, repeated its undrain once, and tried one thing by hand: a connection of fio's, which does not reconnect,
 outlived `systemctl reload` and `systemctl restart baton-host`, and its data was right.
 
@@ -95,5 +95,5 @@ The new store also has loose and promoted blocks. Records of new cells are pinne
 - `make test-openstack` itself, in a fresh clone, and its suite after ea70865d.
 - The main job at its full load from the package or from `cargo install`.
 - A roll under systemd, or under real guests. A roll from 0.1.0 or 0.2.0 through 0.3.0.
-- The rehearsal's last four trials: a node without its disk, a full disk, a power cut, and a controller's revocation.
+- The rehearsal's end: the recovery from a full disk, a power cut, and a controller's revocation.
 - lintian on the last package.
