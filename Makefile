@@ -46,7 +46,7 @@ quick: lint ## Lint, then run the fast tests of what has changed (since BASE, or
 	scripts/quick-tests $(BASE)
 
 test: setup ## Lint, then run every test, those with real clusters and guests included
-	$(MAKE) --jobs=5 test-programs build release-18 release-19 release-20
+	$(MAKE) --jobs=6 test-programs build release-18 release-19 release-20 release-21
 	cargo nextest run --workspace --all-features --locked
 	cargo test --workspace --all-features --locked --doc
 	python3 -m unittest discover -s check -t .

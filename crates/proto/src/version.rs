@@ -20,7 +20,7 @@ impl Version {
     pub const OLDEST: Self = Self(18);
     /// The oldest that a member serves at. Below it a member waits, and writes nothing.
     pub const OLDEST_SERVED: Self = Self(20);
-    pub const NEWEST: Self = Self(21);
+    pub const NEWEST: Self = Self(22);
 
     /// Nodes report the room that is promised to copies under way.
     pub const RESERVED_ROOM: Self = Self(19);

@@ -64,7 +64,7 @@ impl Site {
     /// That version's release founds the cluster, so that it makes the certificates too.
     fn founded_at(version: u8, folder: &Path, etcd: &Etcd, flags: &str) -> Self {
         let link = folder.join("baton");
-        let builds = BTreeMap::from([version, LAST, NEW].map(|it| (it, build_for(it))));
+        let builds = BTreeMap::from([version, SERVED, NEW].map(|it| (it, build_for(it))));
         std::os::unix::fs::symlink(&builds[&version], &link).unwrap();
 
         let (dir, urls) = (temporary_folder(), etcd.urls());
@@ -247,8 +247,17 @@ impl Nomad<'_> {
 
 #[test]
 fn every_member_of_the_latest_release_rolls_forward_and_back_under_load() {
+    roll_under_load(LAST);
+}
+
+#[test]
+fn so_does_every_member_of_the_oldest_release_that_is_served() {
+    roll_under_load(SERVED);
+}
+
+fn roll_under_load(from: u8) {
     let (folder, etcd) = (temporary_folder(), Etcd::start());
-    let site = Site::start(folder.path(), &etcd);
+    let site = Site::founded_at(from, folder.path(), &etcd, "--hosts 2");
     let api = &site.cluster.api;
     let vm = |name: &str, host| api.vm(name, host, &[name], GIB);
     let settled = [vm("a", "h1"), vm("b", "h2"), vm("c", "h1"), vm("d", "h2")];

@@ -143,7 +143,7 @@ fn leave_work_half_done_and_upgrade(from: u8) {
     let busy = [("a", "h1"), ("b", "h2")].map(|(vm, host)| api.vm(vm, host, &[vm], GIB));
     let loads = busy.each_ref().map(|vm| Load::start(&vm.exports[&vm.name]));
 
-    for (round, build) in (3..).zip([LAST, NEW]) {
+    for (round, build) in (3..).zip([SERVED, NEW]) {
         site.install(build);
         estate.while_a_clone_fills(&format!("clone-{round}"), || {
             cluster.process("n2").kill().unwrap();

@@ -9,7 +9,7 @@ const BYTES: usize = 16 * MIB as usize;
 #[test]
 fn each_build_catches_up_and_fills_from_the_other() {
     let (folder, etcd) = (temporary_folder(), Etcd::start());
-    let site = Site::founded_at(LAST, folder.path(), &etcd, "--nodes 4");
+    let site = Site::founded_at(SERVED, folder.path(), &etcd, "--nodes 4");
     let (cluster, api) = (&site.cluster, &site.cluster.api);
     let mut image = Client::connect(&api.vm("vm", "h1", &["image"], GIB).exports["image"]).unwrap();
     api.wait_healthy("image");
@@ -19,7 +19,7 @@ fn each_build_catches_up_and_fills_from_the_other() {
     let outsider = (1..=4).map(|it| format!("n{it}")).find(|it| !holders.contains(it)).unwrap();
 
     let mut seed = 0;
-    for (of_holders, of_outsider) in [(NEW, LAST), (LAST, NEW)] {
+    for (of_holders, of_outsider) in [(NEW, SERVED), (SERVED, NEW)] {
         // The first of them can catch up only from the other build.
         site.install(of_holders);
         for node in &holders {
@@ -55,7 +55,7 @@ fn each_build_catches_up_and_fills_from_the_other() {
         }
         wait_until("extents were filled", || count(&site, &outsider, "filled_extents") > 0);
     }
-    assert_eq!(api.get("status").ok::<Status>().versions.cluster, LAST);
+    assert_eq!(api.get("status").ok::<Status>().versions.cluster, SERVED);
 }
 
 /// A counter of the node's, over all of its shards.
@@ -68,7 +68,7 @@ fn count(site: &Site, node: &str, name: &str) -> u64 {
 #[test]
 fn each_build_gives_the_other_a_reads_blocks() {
     let (folder, etcd) = (temporary_folder(), Etcd::start());
-    let site = Site::founded_at(LAST, folder.path(), &etcd, "--nodes 3");
+    let site = Site::founded_at(SERVED, folder.path(), &etcd, "--nodes 3");
     let (cluster, api) = (&site.cluster, &site.cluster.api);
     let mut disk = Client::connect(&api.vm("vm", "h1", &["disk"], GIB).exports["disk"]).unwrap();
     let mut expected = noise(1, BYTES);
@@ -77,7 +77,7 @@ fn each_build_gives_the_other_a_reads_blocks() {
     disk.write(BYTES as u64 + 8192, &[7; 4096]).unwrap();
     expected[BYTES + 8192..][..4096].fill(7);
     // The target is killed after each round, so the next is of the build that its followers had.
-    for build in [NEW, LAST] {
+    for build in [NEW, SERVED] {
         api.wait_healthy("disk");
         let target = api.volume("disk").target.unwrap();
         site.install(build);

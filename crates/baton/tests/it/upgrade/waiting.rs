@@ -55,7 +55,7 @@ fn one_old_member_keeps_the_others_waiting_and_the_old_release_can_be_put_back()
     let (site, uri) = site_at(19, folder.path(), &etcd);
     let (cluster, api) = (&site.cluster, &site.cluster.api);
     site.kill_all();
-    for (old, build) in [("h2", 19), ("n3", LAST), ("c3", 19)] {
+    for (old, build) in [("h2", 19), ("n3", SERVED), ("c3", 19)] {
         let stored = || {
             let members = all_but(old).into_iter().map(|it| cluster.process(it));
             let folders = members.filter(|it| it.role() != Role::Control);
@@ -91,7 +91,7 @@ fn an_emptied_node_host_or_catalog_takes_no_cluster_past_its_version() {
     let (site, uri) = site_at(19, folder.path(), &etcd);
     let cluster = &site.cluster;
     site.kill_all();
-    site.install(LAST);
+    site.install(SERVED);
     cluster.launch().unwrap();
     let empty_and_visit = |names: &[&str], until: &dyn Fn()| {
         names.iter().for_each(|name| cluster.process(name).empty_data().unwrap());
@@ -99,7 +99,7 @@ fn an_emptied_node_host_or_catalog_takes_no_cluster_past_its_version() {
         until();
         kill(cluster, names);
         assert!(names.iter().all(|name| !label(cluster.process(name)).exists()));
-        site.install(LAST);
+        site.install(SERVED);
         revive(cluster, names);
     };
 
@@ -123,7 +123,7 @@ fn an_emptied_node_host_or_catalog_takes_no_cluster_past_its_version() {
         assert_eq!(etcd.control("get --prefix baton/"), "");
     });
     crate::half_done::rebuild(cluster);
-    site.assert_builds(19, &everyone_on(&site, LAST));
+    site.assert_builds(19, &everyone_on(&site, SERVED));
     assert_eq!(first_byte(&uri), 1);
 }
 
@@ -206,7 +206,7 @@ fn a_dead_node_is_passed_over_and_follows_on_any_build_that_knows_the_version() 
     site.start_on(19, &["n3"]);
     wait_until("it was refused", || node.log_tail().contains(&format!("version {SERVED}, and")));
     node.kill().unwrap();
-    site.install(LAST);
+    site.install(SERVED);
     cluster.revive("n3");
     cluster.api.wait_healthy("disk");
 
