@@ -12,7 +12,7 @@ else ifneq ($(word 2,$(shell rustc --version)),$(RUST))
 $(warning Baton is tested with Rust $(RUST), and lints may differ: rustup toolchain install $(RUST))
 endif
 
-.PHONY: help build package profile demo quick test test-programs test-openstack test-kubernetes check lint deny setup samples seal-samples rehearse compare scale
+.PHONY: help build package profile demo quick test test-programs test-cases test-openstack test-kubernetes check lint deny setup samples seal-samples rehearse compare scale
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -45,7 +45,7 @@ demo: build ## Drain a small fleet under load, through a zombie host and a node 
 quick: lint ## Lint, then run the fast tests of what has changed (since BASE, or the branch's start)
 	scripts/quick-tests $(BASE)
 
-test: setup ## Lint, then run every test, those with real clusters and guests included
+test: setup ## Lint, then run the tests, those with real clusters and guests included
 	$(MAKE) --jobs=6 test-programs build release-18 release-19 release-20 release-21
 	cargo nextest run --workspace --all-features --locked
 	cargo test --workspace --all-features --locked --doc
@@ -58,6 +58,12 @@ test-programs: lint
 
 release-%:
 	nice scripts/last-release $*
+
+test-cases: setup build release-19 release-20 ## Run the scripts that show bugs, the slow ones too; needs root
+	@scripts/setup.sh kubernetes
+	@scripts/setup.sh cases
+	BATON="$(abspath $(BATON))" cargo nextest run --workspace --all-features --locked --test it --run-ignored all \
+		-E 'test(/^cases::/) $(if $(NEWER),,- test(arrives_torn))' $(ARGS)
 
 test-openstack: build ## Drive a real cluster through the real Cinder, installed under target/
 	@scripts/setup.sh openstack

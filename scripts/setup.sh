@@ -1,7 +1,7 @@
 #!/bin/bash
 # Installs what a make target needs on Debian 12, and returns at once if it is all there.
 #
-#   setup.sh build|package|demo|check|deny|test|openstack|kubernetes|rehearse|compare
+#   setup.sh build|package|demo|check|deny|test|cases|openstack|kubernetes|rehearse|compare
 #
 # Packages are installed as root, or through sudo. None of their services is started or enabled.
 set -euo pipefail
@@ -23,6 +23,7 @@ test_packages=(
     iproute2 nftables                                 # a port with the wrong MTU
     python3 python3-venv                              # the independent check, and its linters
 )
+cases_packages=(mtools ovmf) # beside the tests' own
 openstack_packages=(python3 python3-dev python3-venv)
 kubernetes_packages=(
     busybox-static e2fsprogs etcd-server fuse3 iproute2 libnbd-bin libvirt-clients libvirt-daemon openssl
@@ -188,6 +189,7 @@ build) install_packages "${build_packages[@]}" ;;
 package) install_packages "${build_packages[@]}" "${demo_packages[@]}" "${package_packages[@]}" "${guided_packages[@]}" ;;
 check) install_packages "${build_packages[@]}" "${check_packages[@]}" ;;
 demo) install_packages "${build_packages[@]}" "${demo_packages[@]}" ;;
+cases) install_packages "${cases_packages[@]}" ;;
 openstack) install_packages "${build_packages[@]}" "${openstack_packages[@]}" ;;
 kubernetes)
     install_packages "${build_packages[@]}" "${kubernetes_packages[@]}"
@@ -207,5 +209,5 @@ test)
     install_python_linters
     install_s3_server
     ;;
-*) fail "usage: $0 build|package|demo|check|deny|test|openstack|kubernetes|rehearse|compare" ;;
+*) fail "usage: $0 build|package|demo|check|deny|test|cases|openstack|kubernetes|rehearse|compare" ;;
 esac

@@ -1,0 +1,58 @@
+#!/usr/bin/env python3
+"""An agent crashes under a device's write. The writer uses io_uring, so it can be killed and reaped meanwhile.
+Its successor writes the same block, which the restarted agent acknowledges. Up to 3 s later the kernel sends the dead
+writer's write again, and the agent applies that on top.
+
+With `control`, the agent is only paused.
+"""
+
+import time
+
+from rigs.machine import CONTROL, Cluster, Machine, enter, until, wrong
+
+scratch = enter()
+cluster = Cluster(scratch)
+machine = Machine(cluster, "h1", cpus=1, files=["/usr/bin/qemu-io"])
+cluster.volume("a", 64 << 20)
+device = cluster.connect("a", "it", "vm", "h1")
+
+
+def write(pattern, block):
+    return f'qemu-io -f raw -n -i io_uring -c "write -P {pattern} {block * 4}k 4k" {device}'
+
+
+def waiting():
+    return machine.ok(f"cat /sys/block/$(basename $(readlink {device}))/inflight").split()[1]
+
+
+lost = []
+for block in range(3):
+    first = machine.spawn("exec " + write(1, block).replace("-c", '-c "sleep 2500" -c'), "/first.log")
+    time.sleep(2)
+    # So that the write is under way at the crash.
+    machine.ok(f"kill -STOP {machine.agent}")
+    until(lambda: waiting() == "1", "the write was sent", 8)
+    if not CONTROL:
+        machine.crash_agent()
+    machine.ok(f"kill -9 {first}")
+    until(
+        lambda first=first: machine.run(f"cat /proc/{first}/task/*/status | grep -q '^State:.[^Z]'")[0],
+        "all of the first writer's threads had ended",
+        8,
+    )
+    machine.spawn(write(2, block), f"/second{block}.log")
+    machine.ok(f"kill -CONT {machine.agent}") if CONTROL else machine.start_agent()
+    until(
+        lambda block=block: "wrote 4096" in machine.ok(f"cat /second{block}.log"),
+        "the second write was acknowledged",
+        20,
+    )
+    time.sleep(4)
+    found = machine.ok(f"dd if={device} bs=4k skip={block} count=1 iflag=direct status=none | od -An -tu1 -N1")
+    print(
+        f"block {block}: writer 1 had ended before writer 2 began, whose write was acknowledged; it now has "
+        f"writer {found}'s"
+    )
+    lost += [block] if found != "2" else []
+if lost:
+    wrong(f"a dead writer's write has overwritten an acknowledged one in {len(lost)} of 3 tries")

@@ -1,0 +1,114 @@
+//! Runs the scripts in `tests/cases`, each of which shows one bug on real processes.
+
+use std::env;
+use std::path::Path;
+
+use baton_known_bug::known_bug;
+
+use crate::harness::{BATON, Background, Ran};
+
+/// One test for each line, which runs the script of its name. A fix leaves its braces empty.
+macro_rules! cases {
+    ($($(#[$attribute:meta])* $name:ident { $($mark:tt)* })*) => {$(
+        #[test]
+        $(#[$attribute])*
+        fn $name() {
+            $($mark)*
+            run(stringify!($name));
+        }
+    )*};
+}
+
+// `make test-cases` runs the ignored ones.
+cases! {
+    #[ignore = "a guest"] dead_writer_resent_late { known_bug!("L918" fails with "has overwritten an acknowledged one"); }
+    new_disk_takes_a_used_slot { known_bug!("L923" fails with "has the removed one's slot"); }
+    #[ignore = "needs Kubernetes"] read_only_pod_reads_stale { known_bug!("W930" fails with "the read-only pod read"); }
+    #[ignore = "a guest"] read_only_device_reads_stale { known_bug!("W930" fails with "the read-only pod read"); }
+    #[ignore = "needs Kubernetes"] salvage_then_migration { known_bug!("W931" fails with "the target lacks a write"); }
+    import_of_broken_pipe { known_bug!("W933" fails with "became a finished volume"); }
+    sparse_ova_imports_garbage { known_bug!("W933" fails with "the volume is not the disk"); }
+    cut_vhdx_is_imported { known_bug!("W933" fails with "the volume is not the disk"); }
+    #[ignore = "a guest"] grown_guest_gets_errors_after_its_move { known_bug!("W934" fails with "writes got EIO"); }
+    #[ignore = "a guest"] paused_guest_misses_a_growth { known_bug!("W934" fails with "the guest still says"); }
+    #[ignore = "needs OVMF"] uefi_large_file { known_bug!("W935" fails with "the firmware says"); }
+    #[ignore = "slow"] lost_blocks_beyond_the_end { known_bug!("W936" fails with "every byte is good"); }
+    #[ignore = "it waits for set times"] last_sector_is_never_mended { known_bug!("W936" fails with "mends its last block"); }
+    #[ignore = "slow"] snapshots_take_unshown_room { known_bug!("W937" fails with "and the node counts"); }
+    #[ignore = "slow"] revert_accepted_without_room { known_bug!("W937" fails with "a revert with no room was accepted"); }
+    #[ignore = "it writes 150 MiB"] lone_clone_occupies_nothing { known_bug!("W937" fails with "is listed last"); }
+    #[ignore = "slow"] deleted_snapshots_use_up_the_limit { known_bug!("W938" fails with "gets 409"); }
+    #[ignore = "slow"] revert_beside_a_node_at_89 { known_bug!("W938" fails with "the revert had not ended"); }
+    #[ignore = "slow"] enospc_beside_an_empty_spare { known_bug!("W939" fails with "still get ENOSPC"); }
+    #[ignore = "it writes 150 MiB"] no_creation_beside_a_full_node { known_bug!("W940" fails with "no volume can be created"); }
+    #[ignore = "needs 0.3.0"] old_manifest_gets_no_parity { known_bug!("W941" fails with "one bit has cost the whole backup"); }
+    rotten_label_blames_the_key { known_bug!("W941" fails with "with the right key"); }
+    #[ignore = "it waits for set times"] repeated_finalise_ends_rollback { known_bug!("W942" fails with "there is no way back"); }
+    join_again_ignores_options { known_bug!("W943" fails with "the config still has"); }
+    bad_zone_name_sticks { known_bug!("W943" fails with "the corrected commands fail"); }
+    check_passes_a_busy_drive { known_bug!("W943" fails with "node check passes a drive"); }
+    #[ignore = "it waits for set times"] status_calls_served_volumes_held { known_bug!("W944" fails with "status says that they are held"); }
+    #[ignore = "a guest"] moved_guest_stays_paused_unnamed { known_bug!("W945" fails with "a guest paused" | "does not name"); }
+    #[ignore = "a guest"] plain_guest_paused_unnamed { known_bug!("W945" fails with "nothing said so"); }
+    #[ignore = "a guest"] why_misses_a_paused_guest { known_bug!("W945" fails with "and why says"); }
+    #[ignore = "a guest"] top_counts_refused_writes { known_bug!("W945" fails with "but top shows"); }
+    #[ignore = "slow"] cut_off_controller_has_no_witness { known_bug!("W946" fails with "confirmed calls are undone"); }
+    #[ignore = "slow"] migration_memory_is_not_changed { known_bug!("W947" fails with "upkeep shows a week"); }
+    #[ignore = "it waits for set times"] removal_counts_a_revoked_node { known_bug!("W947" fails with "the removal was accepted"); }
+    #[ignore = "it waits for set times"] window_hidden_while_down { known_bug!("W948" fails with "names neither the drain" | "undrain says"); }
+    #[ignore = "slow"] preallocated_drive_called_full { known_bug!("W948" fails with "and status says"); }
+    #[ignore = "slow"] failed_drive_stays_busy { known_bug!("W948" fails with "can't be unmounted"); }
+    #[ignore = "it waits for set times"] repeated_drain_checks_nothing { known_bug!("W949" fails with "would lose its majority"); }
+    #[ignore = "a guest"] held_writes_block_the_monitor { known_bug!("H960" fails with "30 s into the migration"); }
+    #[ignore = "a guest"] disk_hangs_after_a_relay_is_killed { known_bug!("H962" fails with "has had no answer"); }
+    #[ignore = "needs QEMU 10"] paused_guest_arrives_torn { known_bug!("H962" fails with "never answered" | "did not arrive"); }
+    #[ignore = "a guest"] restart_forgets_the_hooks_note { known_bug!("H963" fails with "is still held"); }
+    #[ignore = "a guest"] libvirt_dies_as_the_guest_leaves { known_bug!("H963" fails with "is still held"); }
+    #[ignore = "needs root"] restart_with_another_group { known_bug!("H964" fails with "has ended the agent"); }
+    #[ignore = "a heavy load"] finish_gives_up_under_load { known_bug!("H965" fails with "finish got"); }
+    #[ignore = "slow"] export_outlives_detach { known_bug!("H966" fails with "the export stayed open"); }
+    #[ignore = "needs Kubernetes"] killed_plug_in_spoils_claim { known_bug!("H967" fails with "can't be mounted any more"); }
+    #[ignore = "it waits for set times"] rebuild_blocks_a_promotion { known_bug!("H968" fails with "the promotion is refused"); }
+    #[ignore = "slow"] rebuild_refused_after_fewer_cores { known_bug!("H969" fails with "to expel a sound node"); }
+    #[ignore = "slow"] clones_hold_up_a_write_off { known_bug!("H970" fails with "the node stayed down"); }
+    #[ignore = "it waits for set times"] rollback_fails_an_import { known_bug!("H971" fails with "failed and deleted its volume"); }
+    #[ignore = "a guest"] resume_fails_after_an_outage { known_bug!("H972" fails with "host resume failed"); }
+    #[ignore = "a guest"] vhost_memory_slots { known_bug!("H973" fails with "could be plugged in"); }
+    #[ignore = "slow"] clone_waits_for_expelled_origin { known_bug!("H974" fails with "no answer in"); }
+    #[ignore = "slow"] old_volume_is_never_rebuilt { known_bug!("H975" fails with "stays on two replicas"); }
+    #[ignore = "a heavy load"] full_node_hands_targets_to_a_drained_one { known_bug!("T982" fails with "went to the drained node"); }
+    #[ignore = "a heavy load"] return_by_failover { known_bug!("T983" fails with "went back to it"); }
+    #[ignore = "a heavy load"] kill_on_full_links { known_bug!("T984" may fail with "violations, such as"); }
+    #[ignore = "a heavy load"] target_starves_behind_followers { known_bug!("T985" fails with "with a majority in reach"); }
+    #[ignore = "a heavy load"] relayed_requests_starve { known_bug!("T986" may fail with "with a majority in reach"); }
+    #[ignore = "a heavy load"] small_writes_starve_beside_large { known_bug!("T987" fails with "with a majority in reach"); }
+    #[ignore = "a heavy load"] unsteady_follower { known_bug!("T988" fails with "a bare log's" | "waited"); }
+    #[ignore = "slow"] reboot_needs_both_peers_at_once { known_bug!("T990" fails with "with a majority in reach"); }
+    #[ignore = "it is timed"] remnant_drops_deep_reads { known_bug!("T991" fails with "256 reads of 64 KiB took"); }
+    #[ignore = "a guest"] move_in_stores_zeros { known_bug!("T992" fails with "MiB after move-in"); }
+}
+
+fn run(name: &str) {
+    let stem = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases").join(name);
+    let script = ["sh", "py"].map(|it| stem.with_extension(it)).into_iter().find(|it| it.exists());
+    let is_root = rustix::process::geteuid().is_root();
+    let mut case = Background::command(if is_root { "" } else { "unshare --map-root-user" });
+    case.arg(script.expect("each case has a script"));
+    let ran = Ran::from(case.env("BATON", env::var_os("BATON").unwrap_or(BATON.into())));
+    // The panic has only the verdict, so that no mark can match the rest by chance.
+    println!("{}{}", ran.stdout, ran.stderr);
+    match (ran.code, ran.stdout.lines().find(|line| line.starts_with("WRONG: "))) {
+        (Some(0), _) => {}
+        (Some(1), Some(verdict)) => panic!("{verdict}"),
+        (code, _) => panic!("the set-up of the case failed, with exit code {code:?}"),
+    }
+}
+
+/// systemd stops units in the reverse of their order, and pods need their disks until they end.
+#[test]
+fn the_agent_is_ordered_before_kubelet() {
+    known_bug!("L922" fails with "the agent may stop before its pods");
+    let unit = include_str!("../../../../deploy/systemd/baton-host.service");
+    let mut later = unit.lines().filter_map(|line| line.strip_prefix("Before="));
+    assert!(later.any(|it| it.contains("kubelet.service")), "the agent may stop before its pods");
+}

@@ -1,0 +1,27 @@
+# W943: a repeated join ignores its options
+
+## Status
+
+Open, not yet attempted.
+
+## Who found it
+
+An independent tester.
+
+## How it showed
+
+A second `join` with another rack, address and number of cores exited with 0, and changed nothing. After `init` or `join` had refused a zone's name, the corrected command failed too. `node check` passed a drive that a running node held.
+
+## Cause
+
+Those commands write before they have checked everything, and keep a config that they find (`baton/src/install/machine.rs`). The check passes over a drive that is in use (`node/src/drives.rs`).
+
+That comes from reading the code, and no fix has confirmed it.
+
+## Proposed fix
+
+Check everything before writing anything. Apply or refuse each option.
+
+## Test
+
+The cases [`join_again_ignores_options`](../../crates/baton/tests/cases/join_again_ignores_options.sh), [`bad_zone_name_sticks`](../../crates/baton/tests/cases/bad_zone_name_sticks.sh) and [`check_passes_a_busy_drive`](../../crates/baton/tests/cases/check_passes_a_busy_drive.sh) are expected to fail.
