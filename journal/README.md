@@ -140,6 +140,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [A repository of backups](backup-repository.md): packs of changed blocks, pruned with no lock.
 - [Whole backups](whole-backups.md): what a backup checks before it builds on another, and what pruning keeps.
 - [The order of backups](order-of-backups.md): by snapshots' numbers and by descent, and by dates last.
+- [When an object counts as absent](absence-in-a-repository.md): one handle on a repository, and a second question.
 - [Parity in backups](parity-in-backups.md), in objects of its own, which 0.3.0 ignores.
 - [What a job vouches for](what-a-job-vouches-for.md): when a scheduled backup counts as on time.
 - [Who runs backups](backup-schedules.md): workers that alone have the keys; and standbys.

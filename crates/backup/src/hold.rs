@@ -141,8 +141,9 @@ impl Vm {
         Ok(holds)
     }
 
+    /// One that is missed is only not made use of, or is left for a sweep to give up.
     async fn holds_of(&self, holder: &str) -> Result<Vec<String>> {
         let prefix = format!("{holder}.");
-        Ok(self.roots().await?.holds.into_keys().filter(|it| it.starts_with(&prefix)).collect())
+        Ok(self.holds_in_sight().await?.into_iter().filter(|it| it.starts_with(&prefix)).collect())
     }
 }

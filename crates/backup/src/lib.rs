@@ -18,6 +18,7 @@ mod audit;
 mod descent;
 mod disk;
 mod error;
+mod folder;
 mod history;
 mod hold;
 mod listing;
@@ -33,6 +34,7 @@ mod read;
 mod repository;
 mod retention;
 mod seal;
+mod storage;
 mod tasks;
 #[cfg(test)]
 mod tests;

@@ -1,12 +1,10 @@
 //! What the storage says of its objects without reading them.
 
-use std::io::{self, ErrorKind};
-use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::SystemTime;
-use std::{fmt, fs};
+use std::fmt;
+use std::time::{Duration, SystemTime};
 
 use object_store::ObjectMeta;
+use rustix::fs::Stat;
 
 /// An object, or a folder of them.
 pub struct Entry {
@@ -24,6 +22,18 @@ pub struct Stamp {
     tag: String,
 }
 
+impl Entry {
+    pub fn of_file(name: String, found: Option<Stat>) -> Self {
+        let age = |it: &Stat| {
+            Duration::new(it.st_mtime.try_into().unwrap_or_default(), it.st_mtime_nsec as u32)
+        };
+        let stamp =
+            |it: &Stat| Stamp { bytes: it.st_size as u64, tag: age(it).as_nanos().to_string() };
+        let modified = found.as_ref().and_then(|it| SystemTime::UNIX_EPOCH.checked_add(age(it)));
+        Self { name, modified, stamp: found.as_ref().map(stamp) }
+    }
+}
+
 impl From<ObjectMeta> for Entry {
     fn from(it: ObjectMeta) -> Self {
         Self {
@@ -38,31 +48,4 @@ impl fmt::Display for Stamp {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} {}", self.bytes, self.tag)
     }
-}
-
-/// Every name in a folder. `object_store` leaves out a file that it fails to look at, and a sweep
-/// would take that backup for deleted.
-pub fn of_folder(folder: &Path, steps: &AtomicU64) -> io::Result<Vec<Entry>> {
-    let files = match fs::read_dir(folder) {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
-            return Ok(Vec::new());
-        }
-        files => files?,
-    };
-    let mut entries = Vec::new();
-    for file in files {
-        let file = file?;
-        steps.fetch_add(1, Relaxed);
-        let found = match fs::metadata(file.path()) {
-            Err(error) if error.kind() == ErrorKind::NotFound => continue,
-            found => found.ok(),
-        };
-        let modified = found.as_ref().and_then(|it| it.modified().ok());
-        let stamp = found.zip(modified).map(|(found, modified)| {
-            let age = modified.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-            Stamp { bytes: found.len(), tag: age.as_nanos().to_string() }
-        });
-        entries.push(Entry { name: file.file_name().to_string_lossy().into(), modified, stamp });
-    }
-    Ok(entries)
 }

@@ -1,7 +1,7 @@
 //! Where a repository is, and how its storage is reached.
 
-use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::fs::{DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{self, Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
@@ -9,15 +9,16 @@ use std::time::Duration;
 use std::{env, fmt, io};
 
 use object_store::aws::AmazonS3Builder;
-use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
+use object_store::{BackoffConfig, ClientOptions, RetryConfig};
 use url::Url;
 
+use crate::folder::Folder;
+use crate::storage::Storage;
 use crate::{Error, Result, mounts};
 
 /// For one request. With all packs under way, that needs a link of 3 Mbit/s.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Each place has one spelling, by which schedules and workers are matched.
 #[derive(Clone, Debug, PartialEq)]
@@ -64,17 +65,15 @@ impl fmt::Display for Location {
 
 impl Location {
     /// A request that fails is repeated for up to `patience`.
-    pub(crate) fn connect(&self, create: bool, patience: Duration) -> Result<Arc<dyn ObjectStore>> {
+    pub(crate) fn connect(&self, create: bool, patience: Duration) -> Result<Storage> {
         match self {
             Self::Folder(path) => {
                 if create && !path.is_dir() {
                     self.check_mounted()?;
                     create_folder(path)
                         .map_err(|error| Error::Usage(format!("{self}: {error}")))?;
-                } else if let Err(error) = fs::read_dir(path) {
-                    return Err(Error::NotFound(format!("{self}: {error}")));
                 }
-                Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
+                Ok(Storage::Folder(Arc::new(Folder::new(path.clone()))))
             }
             Self::S3 { bucket, prefix } => {
                 let s3 = s3(|name| env::var(name).ok(), patience)?.with_bucket_name(bucket);
@@ -83,7 +82,7 @@ impl Location {
                     reason = "ring lacks post-quantum key exchange, but needs only gcc"
                 )]
                 drop(rustls::crypto::ring::default_provider().install_default());
-                Ok(Arc::new(PrefixStore::new(s3.build()?, prefix.clone())))
+                Ok(Storage::Bucket(Arc::new(PrefixStore::new(s3.build()?, prefix.clone()))))
             }
         }
     }
@@ -100,40 +99,11 @@ impl Location {
         })
     }
 
-    /// Makes a folder within, and leaves it to its owner and its group. Some file systems have no modes.
-    pub(crate) fn shut_others_out(&self, within: &str) -> io::Result<()> {
-        const OTHERS: u32 = 0o007;
-        let Self::Folder(root) = self else { return Ok(()) };
-        let folder = root.join(within);
-        match DirBuilder::new().mode(0o777 & !OTHERS).create(&folder) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-            made => made.and_then(|()| File::open(root)?.sync_all())?,
-        }
-        if let Ok(mode) = fs::metadata(&folder).map(|it| it.permissions().mode())
-            && mode & OTHERS != 0
-        {
-            drop(fs::set_permissions(folder, fs::Permissions::from_mode(mode & !OTHERS)));
-        }
-        Ok(())
-    }
-
     /// Work that has had no answer for this long is hung.
     pub fn silence_max(&self) -> Duration {
         match self {
             Self::Folder(_) => Duration::from_secs(90),
             Self::S3 { .. } => 2 * REQUEST_TIMEOUT,
-        }
-    }
-
-    /// A writer that is killed leaves `NAME#NUMBER` in a folder, which no listing shows.
-    pub(crate) fn remove_partial_files(&self, within: &str) {
-        let Self::Folder(root) = self else { return };
-        for file in fs::read_dir(root.join(within)).into_iter().flatten().flatten() {
-            let age =
-                file.metadata().and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
-            if file.file_name().to_string_lossy().contains('#') && age > Some(REQUEST_TIMEOUT) {
-                drop(fs::remove_file(file.path()));
-            }
         }
     }
 }

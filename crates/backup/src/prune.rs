@@ -58,6 +58,13 @@ impl Vm {
             if std::mem::replace(&mut roots, again) != roots {
                 continue;
             }
+            if !objects.is_empty() && roots == Roots::default() {
+                // As with the label: the folder is seen, and then found empty once more.
+                self.check_folder_of_roots().await?;
+                if self.roots().await? != roots {
+                    continue;
+                }
+            }
             let sign = "and so nothing of this VM is freed. Delete the backups that `baton backup verify` names";
             let reached = reached.map_err(|damage| Error::damaged(damage + ",", sign))?;
             let (kept, freed): (Vec<_>, Vec<_>) =

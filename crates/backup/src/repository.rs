@@ -1,4 +1,8 @@
 //! Opening a repository, and getting, putting and listing its objects.
+//!
+//! Storage that is away may seem empty, and much is deleted or passed over for what is absent. So a job
+//! uses a folder through [one handle](crate::folder), and an absence counts only once it is
+//! [confirmed](Shared::confirmed).
 
 mod mending;
 
@@ -8,20 +12,22 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use baton_proto::{NAME_RULE, is_valid_name};
-use futures_util::{StreamExt, stream};
-use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use futures_util::TryStreamExt;
+use object_store::ObjectStoreExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::error::{CHANGED, MISSING};
+use crate::folder::Folder;
 use crate::hold::held_by_blank;
-use crate::listing::{self, Entry, Stamp};
+use crate::listing::{Entry, Stamp};
+use crate::location::REQUEST_TIMEOUT;
 use crate::markers::{Markers, Place};
 use crate::page::{ObjectId, Pack, Page};
 use crate::read::damage_apart;
 use crate::seal::{Sealer, Sum};
+use crate::storage::{Storage, in_folder};
 use crate::tasks::{PACKS_AT_ONCE, blocking};
 use crate::{BackupId, Error, Key, Location, Manifest, Result};
 
@@ -46,9 +52,9 @@ pub struct Repository(Arc<Shared>);
 
 struct Shared {
     location: Location,
-    store: Arc<dyn ObjectStore>,
+    storage: Storage,
     sealer: Sealer,
-    packs: Semaphore,
+    packs: Arc<Semaphore>,
     on_mended: OnceLock<fn(&str)>,
 }
 
@@ -70,6 +76,22 @@ pub(crate) struct Roots {
     pub holds: BTreeMap<String, Option<SystemTime>>,
     /// They keep nothing.
     pub markers: Markers,
+}
+
+impl Roots {
+    fn of(listed: Vec<Entry>) -> Self {
+        let mut roots = Self::default();
+        for Entry { name, modified, .. } in listed {
+            if name.ends_with(HOLD) || held_by_blank(&name).is_some() {
+                roots.holds.insert(name, modified);
+            } else if let Some(marker) = Place::of_marker(&name) {
+                roots.markers.insert(marker);
+            } else if let Ok(id) = name.strip_suffix(RECEIPT).unwrap_or(&name).parse() {
+                roots.backups.insert(id);
+            }
+        }
+        roots
+    }
 }
 
 /// An object that has been read, and has passed its checks.
@@ -108,18 +130,32 @@ impl Repository {
     }
 
     pub(crate) async fn on(
-        store: Arc<dyn ObjectStore>,
+        storage: Storage,
         location: Location,
         key: Option<Key>,
         create: bool,
     ) -> Result<Self> {
-        let (sealer, packs) = (Sealer(key), Semaphore::new(PACKS_AT_ONCE));
+        let (sealer, packs) = (Sealer(key), Arc::new(Semaphore::new(PACKS_AT_ONCE)));
         let on_mended = OnceLock::new();
-        let this = Self(Arc::new(Shared { location, store, sealer, packs, on_mended }));
+        let this = Self(Arc::new(Shared { location, storage, sealer, packs, on_mended }));
         this.check(create).await.map(|()| this)
     }
 
-    /// Sees that it is there, and has our format and key. A process that runs for long does so again.
+    /// For the next job of a process that runs for long: whatever is in that place by then. It has no handle
+    /// until its first use, which must be a [check](Self::check).
+    #[must_use]
+    pub fn afresh(&self) -> Self {
+        let Shared { location, storage, sealer, packs, on_mended } = &*self.0;
+        Self(Arc::new(Shared {
+            location: location.clone(),
+            storage: storage.afresh(),
+            sealer: Sealer(sealer.0.clone()),
+            packs: packs.clone(),
+            on_mended: on_mended.clone(),
+        }))
+    }
+
+    /// Sees that it is there, and has our format and key.
     pub async fn check(&self, create: bool) -> Result<()> {
         let Shared { location, sealer, .. } = &*self.0;
         let ours = json(&RepositoryLabel { format: FORMAT, key_id: sealer.key_id() });
@@ -130,16 +166,17 @@ impl Repository {
                 format!("{sign}. If the key, or the lack of one, is right, it held {text}"),
             )
         };
-        let mut label = self.0.get(LABEL).await?;
+        let mut label = self.0.label().await?;
         if label.is_none() {
-            if self.vms().await?.is_empty() {
+            let listed = self.0.storage.list("vms", Arc::default()).await?;
+            if !listed.iter().any(|it| is_valid_name(&it.name)) {
                 if !create {
                     return Err(Error::NotFound(format!("{location} has no backups")));
                 }
                 location.check_mounted()?;
                 self.0.put_label(ours.clone()).await?;
             }
-            label = self.0.get(LABEL).await?;
+            label = self.0.label().await?;
         }
         let label = label.ok_or_else(|| damaged(MISSING))?;
         let RepositoryLabel { format, key_id } =
@@ -161,7 +198,7 @@ impl Repository {
             Err(Error::NoRoom(_)) => return Ok(()),
             put => put?,
         }
-        drop(self.0.store.delete(&PROBE.into()).await);
+        drop(self.0.storage.delete(PROBE).await);
         Ok(())
     }
 
@@ -201,33 +238,45 @@ impl Repository {
 impl Shared {
     /// Of two that begin a repository at once, with different keys, the second must not undo the first.
     async fn put_label(&self, label: Vec<u8>) -> Result<()> {
-        let path = LABEL.into();
-        let made = self.store.put_opts(&path, label.clone().into(), PutMode::Create.into()).await;
+        let made = self.storage.put(LABEL, label.clone(), false).await;
         // Some buckets have no conditional writes, and some file systems no hard links.
-        if made.is_err() && self.get(LABEL).await?.is_none() {
-            self.store.put(&path, label.into()).await?;
+        if made.is_err() && self.label().await?.is_none() {
+            self.storage.put(LABEL, label, true).await?;
         }
         Ok(())
     }
 
+    async fn label(&self) -> Result<Option<Vec<u8>>> {
+        self.storage.get(LABEL, None).await
+    }
+
     async fn put_empty(&self, path: &str) -> Result<()> {
-        Ok(self.store.put(&path.into(), Vec::new().into()).await.map(drop)?)
+        self.storage.put(path, Vec::new(), true).await
     }
 
-    async fn list(&self, folder: &str, steps: Arc<AtomicU64>) -> Result<Vec<Entry>> {
-        if let Location::Folder(root) = &self.location {
-            let folder = root.join(folder);
-            return blocking(move || Ok(listing::of_folder(&folder, &steps)?)).await;
+    /// An answer of `None` stands only if the storage shows the label, and then gives that answer again.
+    /// The label alone would not do, since the storage may have returned just before.
+    async fn confirmed<T, F>(&self, ask: impl Fn() -> F) -> Result<Option<T>>
+    where
+        F: Future<Output = Result<Option<T>>>,
+    {
+        if let Some(found) = ask().await? {
+            return Ok(Some(found));
         }
-        let listed = self.store.list_with_delimiter(Some(&folder.into())).await?;
-        let folders = listed.common_prefixes.iter().filter_map(Path::filename);
-        let folders = folders.map(|name| Entry { name: name.into(), modified: None, stamp: None });
-        Ok(folders.chain(listed.objects.into_iter().map(Entry::from)).collect())
+        self.check_present().await?;
+        ask().await
     }
 
-    async fn get(&self, path: &str) -> Result<Option<Vec<u8>>> {
-        let bytes = async { self.store.get(&path.into()).await?.bytes().await };
-        Ok(if_found(bytes.await)?.map(Vec::from))
+    async fn check_present(&self) -> Result<()> {
+        let away = || format!("{} no longer has its {LABEL}. Is its storage there?", self.location);
+        self.storage.find(LABEL).await?.ok_or_else(|| Error::Storage(away()))
+    }
+
+    async fn list(&self, within: &str, steps: Arc<AtomicU64>) -> Result<Vec<Entry>> {
+        let ask = || async {
+            Ok(Some(self.storage.list(within, steps.clone()).await?).filter(|it| !it.is_empty()))
+        };
+        Ok(self.confirmed(ask).await?.unwrap_or_default())
     }
 }
 
@@ -288,11 +337,8 @@ impl Vm {
 
     /// Comes before any data is stored.
     pub(crate) async fn make_private(&self) -> Result<()> {
-        let shared = self.shared.clone();
-        match (&shared.location, shared.sealer.key_id()) {
-            (Location::Folder(_), None) => {
-                blocking(move || Ok(shared.location.shut_others_out("vms")?)).await
-            }
+        match (&self.shared.storage, self.shared.sealer.key_id()) {
+            (Storage::Folder(it), None) => in_folder(it, "vms", Folder::shut_others_out).await,
             _ => Ok(()),
         }
     }
@@ -306,28 +352,36 @@ impl Vm {
             self.delete(manifest.id).await?;
             return Err(Error::Overtaken("this backup was deleted as it was made"));
         }
-        // A folder that has been unmounted takes writes all the same.
-        Repository(self.shared.clone()).check(false).await
+        // The handle may be on a folder that has been unmounted, or that the path no longer leads to.
+        let there = Repository(self.shared.clone()).afresh();
+        there.check(false).await?;
+        let moved =
+            Error::Overtaken("the repository has been moved or replaced during this backup");
+        there.0.storage.find(&self.root_path(manifest.id)).await?.ok_or(moved)
     }
 
     pub(crate) async fn roots(&self) -> Result<Roots> {
-        let mut roots = Roots::default();
-        for Entry { name, modified, .. } in
-            self.shared.list(&self.root_path(""), self.steps.clone()).await?
-        {
-            if name.ends_with(HOLD) || held_by_blank(&name).is_some() {
-                roots.holds.insert(name, modified);
-            } else if let Some(marker) = Place::of_marker(&name) {
-                roots.markers.insert(marker);
-            } else if let Ok(id) = name.strip_suffix(RECEIPT).unwrap_or(&name).parse() {
-                roots.backups.insert(id);
-            }
-        }
-        Ok(roots)
+        Ok(Roots::of(self.shared.list(&self.root_path(""), self.steps.clone()).await?))
+    }
+
+    /// The names of the holds. Storage that is away may show none.
+    pub(crate) async fn holds_in_sight(&self) -> Result<Vec<String>> {
+        let listed = self.shared.storage.list(&self.root_path(""), self.steps.clone()).await?;
+        Ok(Roots::of(listed).holds.into_keys().collect())
+    }
+
+    /// The folder of roots is made before any data is stored, and is never deleted.
+    pub(crate) async fn check_folder_of_roots(&self) -> Result<()> {
+        let (path, storage) = (self.root_path(""), &self.shared.storage);
+        let Storage::Folder(_) = storage else { return Ok(()) };
+        let sign = "is missing, and so nothing of this VM is freed. Put that folder back. If its backups \
+                    are gone for good, make an empty one";
+        storage.find(&path).await?.ok_or_else(|| Error::damaged(path.trim_end_matches('/'), sign))
     }
 
     pub(crate) async fn has_root(&self, name: &str) -> Result<bool> {
-        Ok(if_found(self.shared.store.head(&self.root_path(name).into()).await)?.is_some())
+        let path = self.root_path(name);
+        Ok(self.shared.confirmed(|| self.shared.storage.find(&path)).await?.is_some())
     }
 
     pub(crate) async fn get_root<T>(&self, name: &str) -> Result<Option<T>>
@@ -346,14 +400,15 @@ impl Vm {
     }
 
     pub(crate) async fn delete_root(&self, name: &str) -> Result<()> {
-        if_found(self.shared.store.delete(&self.root_path(name).into()).await).map(drop)
+        let path = self.root_path(name);
+        self.shared.confirmed(|| self.shared.storage.delete(&path)).await.map(drop)
     }
 
-    /// Every page and pack.
+    /// Every page and pack. One that is missed is only kept, sent again or read.
     pub(crate) async fn objects(&self) -> Result<HashMap<ObjectId, Stored>> {
         let mut objects = HashMap::<ObjectId, Stored>::new();
         for Entry { name, stamp, .. } in
-            self.shared.list(&self.data_path(""), self.steps.clone()).await?
+            self.shared.storage.list(&self.data_path(""), self.steps.clone()).await?
         {
             if let Some(id) = ObjectId::parse(&name) {
                 objects.entry(id).or_default().stamp = stamp;
@@ -407,9 +462,7 @@ impl Vm {
     /// Whether the bucket would keep this object's bytes, as an old version, once it is deleted. One
     /// that was stored before versioning began has no version, so a new object is tried too.
     pub(crate) async fn outlasts_deletion(&self, id: ObjectId) -> bool {
-        let Shared { store, location: Location::S3 { .. }, .. } = &*self.shared else {
-            return false;
-        };
+        let Storage::Bucket(store) = &self.shared.storage else { return false };
         let is_version = |it: Option<String>| it.is_some_and(|it| it != "null");
         if store.head(&self.data_path(id).into()).await.is_ok_and(|it| is_version(it.version)) {
             return true;
@@ -422,18 +475,18 @@ impl Vm {
     pub(crate) async fn delete_objects(&self, objects: Vec<(ObjectId, Stored)>) -> Result<()> {
         let mut paths = Vec::new();
         for (id, Stored { is_suspect, parity_bytes, .. }) in objects {
-            paths.push(Ok(self.data_path(id).into()));
-            paths.extend(is_suspect.then(|| Ok((self.data_path(id) + SUSPECT).into())));
-            paths.extend(parity_bytes.map(|_| Ok((self.data_path(id) + PARITY).into())));
+            paths.push(self.data_path(id));
+            paths.extend(is_suspect.then(|| self.data_path(id) + SUSPECT));
+            paths.extend(parity_bytes.map(|_| self.data_path(id) + PARITY));
         }
-        let mut deletions = self.shared.store.delete_stream(stream::iter(paths).boxed());
-        while let Some(deletion) = deletions.next().await {
-            if_found(deletion)?;
+        let mut deletions = self.shared.storage.delete_each(paths);
+        while deletions.try_next().await?.is_some() {
             self.step();
         }
-        let this = self.clone();
-        blocking(move || {
-            this.location().remove_partial_files(&this.data_path(""));
+        let Storage::Folder(folder) = &self.shared.storage else { return Ok(()) };
+        let steps = self.steps.clone();
+        in_folder(folder, &self.data_path(""), move |it, path| {
+            it.remove_partial_files(path, REQUEST_TIMEOUT, &steps);
             Ok(())
         })
         .await
@@ -521,12 +574,15 @@ impl Vm {
     }
 
     async fn get_stored(&self, path: &str) -> Result<Option<Vec<u8>>> {
-        match self.shared.get(path).await {
-            Err(Error::Storage(cause)) if self.shared.get(LABEL).await.is_ok() => {
-                Err(Error::Unreadable { object: path.into(), cause })
+        let ask = || async {
+            match self.shared.storage.get(path, None).await {
+                Err(Error::Storage(cause)) if matches!(self.shared.label().await, Ok(Some(_))) => {
+                    Err(Error::Unreadable { object: path.into(), cause })
+                }
+                stored => stored,
             }
-            stored => stored.inspect(|_| self.step()),
-        }
+        };
+        self.shared.confirmed(ask).await.inspect(|_| self.step())
     }
 
     /// Returns what it has stored.
@@ -538,7 +594,7 @@ impl Vm {
 
     async fn put_bytes(&self, path: &str, stored: Vec<u8>) -> Result<u64> {
         let bytes = stored.len() as u64;
-        self.shared.store.put(&path.into(), stored.into()).await?;
+        self.shared.storage.put(path, stored, true).await?;
         self.step();
         Ok(bytes)
     }
@@ -550,11 +606,4 @@ fn parse_root<T: DeserializeOwned>(_: &Sealer, contents: Vec<u8>) -> Option<T> {
 
 fn json(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("it is plain data")
-}
-
-fn if_found<T>(answer: object_store::Result<T>) -> Result<Option<T>> {
-    match answer {
-        Err(object_store::Error::NotFound { .. }) => Ok(None),
-        answer => Ok(Some(answer?)),
-    }
 }

@@ -12,6 +12,7 @@ use baton_api::Retention;
 use jiff::civil::Date;
 use jiff::tz::Offset;
 
+use crate::error::MISSING;
 use crate::hold::held_by_blank;
 use crate::page::{ObjectId, Pack};
 use crate::{BackupId, Disk, Error, Manifest, Result, Vm};
@@ -36,7 +37,15 @@ impl Vm {
         }
         for &id in &ids {
             match self.manifest(id).await {
-                Err(Error::NotFound(_) | Error::Damaged { .. }) => {}
+                // Either it has been deleted, or nothing tells what it holds.
+                Err(Error::NotFound(_)) => drop(kept.insert(id)),
+                // Its folder may have returned just as its receipt was looked for.
+                Err(Error::Damaged { sign, .. })
+                    if sign == MISSING && self.has_root(&id.to_string()).await? =>
+                {
+                    spared.insert(id);
+                }
+                Err(Error::Damaged { .. }) => {}
                 // It may yet be read, and be the last of a volume.
                 Err(Error::Unreadable { .. }) => drop(spared.insert(id)),
                 manifest => manifests.push(manifest?),

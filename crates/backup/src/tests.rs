@@ -1,5 +1,6 @@
 //! Backups of a model disk, in storage that can fail, pause and rot.
 
+mod absence;
 mod damage;
 mod mending;
 mod order;
@@ -23,6 +24,7 @@ use rand_pcg::Pcg64;
 use tokio::sync::Notify;
 
 use crate::page::{BLOCK_BYTES, PAGE_BLOCKS};
+use crate::storage::Storage;
 use crate::*;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -150,6 +152,9 @@ struct Link {
     store: Arc<InMemory>,
     calls_left: Arc<AtomicI64>,
     dies: bool,
+    /// If not 0 it does not wait, but leads to an empty bucket for so many calls.
+    empty_for: i64,
+    nowhere: Arc<InMemory>,
     is_full: bool,
     /// Reads of this object's first sector fail.
     bad_sector: Option<Path>,
@@ -164,6 +169,8 @@ impl Link {
             store: store.clone(),
             calls_left,
             dies,
+            empty_for: 0,
+            nowhere: Arc::default(),
             is_full: false,
             bad_sector: None,
             paused,
@@ -182,6 +189,7 @@ impl Link {
             ..=0 if self.dies => {
                 return Err(os::Error::Generic { store: "link", source: "dead".into() });
             }
+            left if (1 - self.empty_for..=0).contains(&left) => return Ok(&self.nowhere),
             0 => {
                 self.paused.notify_one();
                 self.woken.notified().await;
@@ -281,7 +289,7 @@ impl ObjectStore for Link {
 }
 
 async fn open(store: Arc<dyn ObjectStore>, key: Option<Key>) -> Result<Vm> {
-    Repository::on(store, "s3://memory".parse()?, key, true).await?.vm("vm")
+    Repository::on(Storage::Bucket(store), "s3://memory".parse()?, key, true).await?.vm("vm")
 }
 
 #[tokio::test]

@@ -5,8 +5,6 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use object_store::ObjectStoreExt;
-
 use super::{PARITY, Vm};
 use crate::page::ObjectId;
 use crate::parity::{self, Parity, SHARD_BYTES};
@@ -23,7 +21,7 @@ impl Vm {
     pub(super) async fn renew_parity(&self, id: ObjectId, stored: Vec<u8>) -> Result<u64> {
         let path = self.data_path(id) + PARITY;
         let right = blocking(move || Ok(parity::encode(&stored))).await?;
-        match self.shared.get(&path).await {
+        match self.shared.storage.get(&path, None).await {
             Ok(Some(found)) if found == right => Ok(0),
             _ => self.put_bytes(&path, right).await,
         }
@@ -51,12 +49,12 @@ impl Vm {
 
     /// One bad sector fails the read of a whole file. A bucket has no such sectors.
     async fn readable_sectors(&self, path: &str, length: usize) -> Vec<u8> {
-        let (mut found, path) = (Vec::new(), path.into());
+        let mut found = Vec::new();
         if let Location::Folder(_) = self.location() {
             for start in (0..length).step_by(SHARD_BYTES) {
                 let end = length.min(start + SHARD_BYTES);
-                let sector = self.shared.store.get_range(&path, start as u64..end as u64);
-                found.extend_from_slice(&sector.await.unwrap_or_default());
+                let sector = self.shared.storage.get(path, Some(start as u64..end as u64));
+                found.extend_from_slice(&sector.await.ok().flatten().unwrap_or_default());
                 found.resize(end, 0);
                 self.step();
             }

@@ -134,7 +134,8 @@ async fn a_file_with_a_sector_that_cannot_be_read_is_mended() {
     assert!(read(&store, &path).await.len() > BLOCK_BYTES, "it has more than that sector");
 
     let link = Link { bad_sector: Some(path), ..Link::new(&store, false) };
-    let repository = Repository::on(Arc::new(link), Location::Folder("/".into()), None, false);
+    let storage = Storage::Bucket(Arc::new(link));
+    let repository = Repository::on(storage, Location::Folder("/".into()), None, false);
     let vm = repository.await.unwrap().vm("vm").unwrap();
     assert!(apply(&vm, &backup, Before::Zeros, Blocks::new()).await.unwrap().0 == blocks);
 }

@@ -153,7 +153,8 @@ impl Backups {
                 remote.call(async |api, out| it.run(api, &open(false).await?, out).await)
             }
             Verb::Serve(it) => remote.call(async |api, _| {
-                it.run(api, &place.open_to_write(api, false, &remote).await?).await
+                let unopened = place.open_to_write(api, false, &remote).await?.afresh();
+                it.run(api, &unopened).await
             }),
             Verb::Schedule(it) => remote.call(async |api, out| it.run(api, &place, out).await),
             Verb::Unschedule(whom) => remote.call(async |api, out| whom.unschedule(api, out).await),

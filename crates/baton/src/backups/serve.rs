@@ -40,6 +40,7 @@ pub struct Serve {
 
 struct Worker<'a> {
     api: &'a Client,
+    /// Each job opens it anew. So it can be unmounted or moved between jobs.
     repository: &'a Repository,
     host: String,
     /// After a failure it takes no job until it has seen that the fault is not its own.
@@ -97,10 +98,15 @@ impl Worker<'_> {
         let Some(job) = interruptions.cut_short(self.claim(&worker)).await? else {
             return Ok(false);
         };
-        let (vm, damage) = (self.repository.vm(&job.attachment)?, Arc::<Damage>::default());
+        let repository = self.repository.afresh();
+        let (vm, damage) = (repository.vm(&job.attachment)?, Arc::<Damage>::default());
         let mut made = false;
+        let work = async {
+            interruptions.cut_short(async { Ok(repository.check(false).await?) }).await?;
+            self.carry_out(&job, &vm, damage.clone(), &mut made, interruptions).await
+        };
         let outcome = tokio::select! {
-            outcome = self.carry_out(&job, &vm, damage.clone(), &mut made, interruptions) => outcome,
+            outcome = work => outcome,
             lost = self.keep_claim(&vm, &worker) => Err(lost),
         };
         self.is_in_doubt.set(outcome.is_err());
@@ -148,7 +154,7 @@ impl Worker<'_> {
         if self.rest.get().is_some_and(|(since, length)| since.elapsed() < length) {
             return Err(Error::Conflict(format!("the sockets of {} were out of reach", self.host)));
         }
-        self.repository.check_writable().await?;
+        self.repository.afresh().check_writable().await?;
         match self.api.host(&self.host).await?.up {
             true => Ok(()),
             false => Err(Error::Conflict(format!("the agent {} is down", self.host))),
@@ -181,7 +187,6 @@ impl Worker<'_> {
         made: &mut bool,
         interruptions: &mut Interruptions,
     ) -> Result<(), Error> {
-        interruptions.cut_short(async { Ok(self.repository.check(false).await?) }).await?;
         let create = Create {
             vm: job.attachment.clone(),
             host: self.host.clone(),

@@ -106,7 +106,10 @@ impl Standbys {
     pub fn run(self) -> Result<(), Error> {
         let remote = self.remote.on_many_threads();
         remote.call(async |api, out| match self.verb {
-            Verb::Follow(it) => it.run(api, &it.place.open(false, &remote).await?, out).await,
+            Verb::Follow(it) => {
+                let unopened = it.place.open(false, &remote).await?.afresh();
+                it.run(api, &unopened, out).await
+            }
             Verb::List => {
                 out.list(api.all::<Standby>().await?.into_iter().map(Shown::from).collect())
             }
@@ -164,6 +167,8 @@ impl Follow {
         memory: &mut Memory,
         out: Output,
     ) -> Result<bool, Error> {
+        let repository = repository.afresh();
+        repository.check(false).await?;
         let vms = match self.all {
             true => repository.vms().await?,
             false => self.vms.iter().map(|vm| repository.vm(vm)).collect::<Result<_, _>>()?,
