@@ -13,7 +13,7 @@ A bucket's gateway that has lost its own storage can answer the same way.
 
 | Option | What it leaves open |
 | --- | --- |
-| Look for the label after each absence | The storage may return between the two. The case hits that with gaps of 2 to 40 ms |
+| Look for the label after each absence | The storage may return between the two |
 | Give `object_store` the path `/proc/self/fd/N` | A call that was given up runs on in its thread, and N may be another file by then |
 | `cap-std` | It refuses links that leave the folder, and an operator may have linked one VM's folder to another drive |
 | The sweep stores a witness, and trusts only a listing that has it | A full repository takes no witness, and that is when pruning is needed |

@@ -28,4 +28,4 @@ The backup before each full one of 0.2.0 stays until it is deleted by hand. That
 ## What a tester found
 
 Two namesakes that 0.2.0 backed up from one image both outlived a pruning, since equal data shares no pack.
-One lead was not tried: a shared pack still counts as proof of one volume, and a namesake may resume a run whose hold was left after its backup was listed.
+One lead was not tried: a shared pack still counts as proof of one volume, and a namesake may resume a run whose hold was left after its backup was listed. [L904](L904-a-twice-restored-disk-passed-for-scratch.md) deals with it.

@@ -1,8 +1,8 @@
-# W941: one bit costs a backup, or blames the key
+# W941: one bit cost an older backup, or made the right key "another key"
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -10,18 +10,22 @@ An independent tester.
 
 ## How it showed
 
-After `backup verify`, one flipped bit in the manifest of a backup by 0.3.0 still cost that backup. One in `baton-backups.json` had the right key refused as another key.
+After `verify`, a flipped bit in a manifest of 0.3.0 still cost the whole backup. A flipped bit in `baton-backups.json` had every command say that the repository was encrypted with another key.
 
 ## Cause
 
-Verifying adds parity to an old backup's data, but not to its manifest (`backup/src/read.rs`). Damage to the label is not told from a wrong key (`backup/src/repository.rs`).
+`verify` gave parity to packs, but not to manifests or pages. The label has no sum, so any valid JSON was believed.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+`verify` gives parity to all three. A manifest's parity is its receipt, which must not outlive it, so a deletion looks for the receipt once more at its end.
 
-Give old manifests parity too. Mend the label, or name it as damaged.
+A label whose key id is malformed, or agrees with the given key's in half of its digits, is called damaged, and the error gives its right text. So does the error for a later format.
 
-## Test
+## What it cost
 
-The cases [`old_manifest_gets_no_parity`](../../crates/baton/tests/cases/old_manifest_gets_no_parity.sh) and [`rotten_label_blames_the_key`](../../crates/baton/tests/cases/rotten_label_blames_the_key.sh) are expected to fail.
+`verify` reads the parity of manifests and pages too. A deletion makes one more call. A damaged label still has to be put right by hand.
+
+## Tests
+
+`verifying_gives_parity_to_every_object_of_a_backup_that_has_none`, `a_deletion_leaves_nothing_of_a_backup_that_is_being_given_parity` and `a_label_with_any_bit_flipped_is_named_and_the_right_key_is_not_blamed`.

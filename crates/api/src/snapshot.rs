@@ -61,6 +61,10 @@ pub struct SnapshotDisk {
     /// The volume's, in the same way.
     #[serde(default)]
     pub follows: Option<FollowedBackup>,
+    /// The volume was created empty, and not by a restore, an import, a standby, a clone or a salvage.
+    /// False in the answer to a `POST`.
+    #[serde(default)]
+    pub began_blank: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -9,7 +9,7 @@
 //! They never decide between two clusters, whose VMs may only share a name. Nor do they decide between
 //! backups that are not [known to be one cluster's](crate::makers).
 
-use std::collections::{BTreeMap, BinaryHeap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
@@ -133,6 +133,25 @@ impl History {
     /// The cluster that a backup is known to be from.
     pub fn cluster_of(&self, id: BackupId) -> Option<&String> {
         self.nodes[self.rank(id)?].cluster.as_ref()
+    }
+
+    /// The readable backups that are not known to be this cluster's.
+    pub fn not_made_by(&self, cluster: &str) -> BTreeSet<BackupId> {
+        self.outside(&self.made_by(cluster)).map(|it| it.backup.id).collect()
+    }
+
+    /// Those of them that none of its backups follows either. They may be another VM's.
+    pub fn not_followed_by(&self, cluster: &str) -> BTreeSet<BackupId> {
+        let own = self.made_by(cluster).into_iter().enumerate().filter(|it| it.1).map(|it| it.0);
+        self.outside(&self.leading_to(own)).map(|it| it.backup.id).collect()
+    }
+
+    /// For each rank.
+    fn made_by(&self, cluster: &str) -> Vec<bool> {
+        self.nodes
+            .iter()
+            .map(|it| matches!(&it.maker, Maker::Cluster(it) if it == cluster))
+            .collect()
     }
 
     /// The backup that comes after all others. It may be one that can't be read.

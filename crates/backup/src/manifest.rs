@@ -42,6 +42,9 @@ pub struct Manifest {
     /// Volumes that the VM had when it was made, but that neither its snapshot nor the last backup has.
     #[serde(default)]
     pub never_included: Vec<String>,
+    /// A schedule has made it because the VM had stopped. Release 0.4.0 did not record that.
+    #[serde(default)]
+    pub(crate) is_after_stop: bool,
     /// The backup that it was built on.
     #[serde(default)]
     pub(crate) parent: Option<BackupId>,
@@ -95,6 +98,9 @@ pub struct Disk {
     /// An earlier backup whose disk of this name is known to be the same volume.
     #[serde(default)]
     pub(crate) follows: Option<BackupId>,
+    /// The volume is known to have been created empty, so it may be scratch. Release 0.4.0 did not record that.
+    #[serde(default)]
+    pub(crate) began_blank: bool,
     pub size_bytes: u64,
     /// The volume's, when the backup was made. Release 0.3.0 recorded none.
     #[serde(default)]

@@ -156,7 +156,7 @@ impl Vm {
     }
 
     /// Reads all that a restore of each backup would, but what they share only once. It changes
-    /// nothing but what it mends. A backup that is deleted meanwhile gets no verdict.
+    /// nothing but what it mends or gives parity. A backup that is deleted meanwhile gets no verdict.
     pub async fn verify(
         &self,
         ids: &[BackupId],
@@ -165,7 +165,7 @@ impl Vm {
         let (mut verdicts, mut of_pages) = (Vec::new(), BTreeMap::<ObjectId, Vec<String>>::new());
         let mut of_packs = BTreeMap::<Pack, Option<String>>::new();
         for &id in ids {
-            let pages = match damage_apart(self.manifest(id).await) {
+            let pages = match damage_apart(self.check_manifest(id).await) {
                 Ok(Ok(manifest)) => Vec::from_iter(manifest.pages()),
                 Ok(Err(damage)) => {
                     verdicts.push(Verdict { id, damage: [damage].into() });
@@ -176,7 +176,11 @@ impl Vm {
             };
             let unseen =
                 Vec::from_iter(pages.iter().copied().filter(|it| !of_pages.contains_key(it)));
-            let listed = self.packs_of(&unseen).await?;
+            let check = |&id: &ObjectId| {
+                let vm = self.clone();
+                async move { damage_apart(vm.check_page(id).await.map(|page| page.packs)) }
+            };
+            let listed = each(PAGES_AT_ONCE, unseen.iter().map(check).collect()).await?;
             let packs = listed.iter().flatten().flatten().copied();
             let packs = BTreeSet::from_iter(packs.filter(|it| !of_packs.contains_key(it)));
             of_packs.extend(self.check_packs(Vec::from_iter(packs), progress.clone()).await?);

@@ -181,9 +181,14 @@ impl Repository {
         let label = label.ok_or_else(|| damaged(MISSING))?;
         let RepositoryLabel { format, key_id } =
             serde_json::from_slice(&label).map_err(|_| damaged(CHANGED))?;
+        if format > FORMAT {
+            let later = format!("{location} is in the format of a later release of Baton");
+            return Err(Error::Usage(format!("{later}, unless {}", damaged(CHANGED))));
+        }
         let objection = match (key_id, sealer.key_id()) {
-            _ if format != FORMAT => "is in the format of a later release of Baton",
+            _ if format < FORMAT => return Err(damaged(CHANGED)),
             (its, ours) if its == ours => return Ok(()),
+            (Some(its), Some(ours)) if is_damaged_id(&its, &ours) => return Err(damaged(CHANGED)),
             (Some(_), None) => "is encrypted: give its key with --key-file",
             (None, _) => "is not encrypted: leave out the key, or begin another repository",
             _ => "is encrypted with another key",
@@ -313,14 +318,33 @@ impl Vm {
     }
 
     pub async fn manifest(&self, id: BackupId) -> Result<Manifest> {
+        Ok(self.find_manifest(id).await?.value)
+    }
+
+    /// The same, and it sees to its parity where the keys allow.
+    pub(crate) async fn check_manifest(&self, id: BackupId) -> Result<Manifest> {
+        let Found { value, stored, .. } = self.find_manifest(id).await?;
+        let renewal = async {
+            let sent = self.renew_parity(&(self.root_path(id) + RECEIPT), stored).await?;
+            // As in `publish`.
+            if sent > 0 && !self.has_root(&id.to_string()).await? {
+                self.delete(id).await?;
+            }
+            Ok(sent)
+        };
+        self.try_writing(renewal).await;
+        Ok(value)
+    }
+
+    async fn find_manifest(&self, id: BackupId) -> Result<Found<Manifest>> {
         let (path, receipt) = (self.root_path(id), self.root_path(id) + RECEIPT);
         match self.get(&path, Some(&receipt), parse_root).await? {
             // It is not put back, since that could undo its deletion.
-            Some(Found { value, is_mended, .. }) => {
-                if is_mended {
+            Some(found) => {
+                if found.is_mended {
                     self.report_mended(&path, false);
                 }
-                Ok(value)
+                Ok(found)
             }
             None if self.has_root(&format!("{id}{RECEIPT}")).await? => {
                 Err(Error::damaged(path, MISSING))
@@ -331,8 +355,14 @@ impl Vm {
 
     /// The next [sweep](Self::sweep) frees what only this backup has.
     pub async fn delete(&self, id: BackupId) -> Result<()> {
-        self.delete_root(&format!("{id}{RECEIPT}")).await?;
-        self.delete_root(&id.to_string()).await
+        let receipt = format!("{id}{RECEIPT}");
+        self.delete_root(&receipt).await?;
+        self.delete_root(&id.to_string()).await?;
+        // Its maker or a verifier may have stored it between the two, and still have seen the manifest.
+        if self.shared.storage.find(&self.root_path(&receipt)).await?.is_some() {
+            self.delete_root(&receipt).await?;
+        }
+        Ok(())
     }
 
     /// Comes before any data is stored.
@@ -432,14 +462,14 @@ impl Vm {
     /// As [`get_page`](Self::get_page), and it sees to its parity where the keys allow.
     pub(crate) async fn check_page(&self, id: ObjectId) -> Result<Page> {
         let Found { value, stored, .. } = self.find_page(id).await?;
-        self.try_writing(self.renew_parity(id, stored)).await;
+        self.try_writing(self.renew_parity(&(self.data_path(id) + PARITY), stored)).await;
         Ok(value)
     }
 
     /// The same for a pack.
     pub(crate) async fn check_pack(&self, pack: Pack) -> Result<()> {
         let stored = self.find_pack(pack).await?.stored;
-        self.try_writing(self.renew_parity(pack.id, stored)).await;
+        self.try_writing(self.renew_parity(&(self.data_path(pack.id) + PARITY), stored)).await;
         Ok(())
     }
 
@@ -447,7 +477,9 @@ impl Vm {
     /// parity, unless it is damaged.
     pub(crate) async fn complete_object(&self, id: ObjectId) -> Result<Option<u64>> {
         match damage_apart(self.get_object(id, |_| Some(())).await)? {
-            Ok(found) => self.renew_parity(id, found.stored).await.map(Some),
+            Ok(found) => {
+                self.renew_parity(&(self.data_path(id) + PARITY), found.stored).await.map(Some)
+            }
             Err(_) => Ok(None),
         }
     }
@@ -598,6 +630,13 @@ impl Vm {
         self.step();
         Ok(bytes)
     }
+}
+
+/// Whether a label's id, which is not ours, is no other key's either. Those of two keys agree in half of
+/// their digits about once in 500,000 times.
+fn is_damaged_id(found: &str, ours: &str) -> bool {
+    let agreeing = found.bytes().zip(ours.bytes()).filter(|(a, b)| a == b).count();
+    2 * agreeing >= ours.len() || found.len() != ours.len() || hex::decode(found).is_err()
 }
 
 fn parse_root<T: DeserializeOwned>(_: &Sealer, contents: Vec<u8>) -> Option<T> {

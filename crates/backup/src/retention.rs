@@ -4,8 +4,9 @@
 //! apart. One that no rule keeps expires only if a later one stays that has all of its volumes, and
 //! restores whenever it does. To know that takes reading what the later one has and it lacks.
 //! Only a scratch disk, which a VM that lives on replaces again and again, does not count.
+//! Nothing expires for want of evidence: what a backup does not record counts as a reason to keep it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use baton_api::Retention;
@@ -28,10 +29,28 @@ pub struct Expiry {
     pub spared: BTreeSet<BackupId>,
 }
 
+/// What shows whether a disk that has no identity is of the same volume as a later one of its name.
+#[derive(PartialEq)]
+enum Kinship {
+    Same,
+    /// They share stored data, but the later may only have resumed the other's run, with equal contents.
+    Lookalike,
+    Unrelated,
+}
+
 impl Vm {
     pub async fn expiry(&self, keep: Retention) -> Result<Expiry> {
+        self.expiry_sparing(keep, &BTreeSet::new()).await
+    }
+
+    /// None of the `exempt` expires.
+    pub async fn expiry_sparing(
+        &self,
+        keep: Retention,
+        exempt: &BTreeSet<BackupId>,
+    ) -> Result<Expiry> {
         let (mut ids, mut manifests) = (self.backups().await?, Vec::new());
-        let (mut kept, mut spared) = (kept_by_rules(&ids, keep), BTreeSet::new());
+        let (mut kept, mut spared) = (kept_by_rules(&ids, keep), exempt.clone());
         if kept.len() == ids.len() {
             return Ok(Expiry::default());
         }
@@ -51,13 +70,17 @@ impl Vm {
                 manifest => manifests.push(manifest?),
             }
         }
-        let all = without_scratch(self.series(&manifests).await?, &manifests);
+        let (all, lookalikes) = self.series(&manifests).await?;
+        spared.extend(lookalikes);
+        let all = without_scratch(all, &manifests);
         for series in &all {
             let into = if is_dropped(series, &all, &manifests) { &mut spared } else { &mut kept };
-            into.extend(kept_by_rules(
-                &Vec::from_iter(series.keys().map(|&rank| manifests[rank].id)),
-                keep,
-            ));
+            let backups = || series.keys().map(|&rank| &manifests[rank]);
+            // A VM is often stopped because it has gone wrong, so that backup pushes out no scheduled one.
+            let scheduled = backups().filter(|it| !it.is_after_stop).map(|it| it.id);
+            for ids in [Vec::from_iter(backups().map(|it| it.id)), scheduled.collect()] {
+                into.extend(kept_by_rules(&ids, keep));
+            }
         }
         spared.retain(|id| !kept.contains(id));
         let mut is_whole = BTreeMap::new();
@@ -82,24 +105,29 @@ impl Vm {
         Ok(Expiry { expired: ids, spared })
     }
 
-    async fn series(&self, manifests: &[Manifest]) -> Result<Vec<Series>> {
+    /// It also returns the backups that are [lookalikes](Kinship::Lookalike). They stay, since those that
+    /// build on one would seem to build on the backup that it looks like.
+    async fn series(&self, manifests: &[Manifest]) -> Result<(Vec<Series>, Vec<BackupId>)> {
         let (mut all, mut by_identity) = (Vec::<Series>::new(), HashMap::new());
-        let mut next_by_name = HashMap::<&str, (usize, &Disk)>::new();
-        for (rank, Manifest { id, disks, .. }) in manifests.iter().enumerate().rev() {
-            for (place, disk) in disks.iter().enumerate() {
+        let mut next_by_name = HashMap::<&str, (usize, &Manifest, usize)>::new();
+        let mut lookalikes = Vec::new();
+        for (rank, backup) in manifests.iter().enumerate().rev() {
+            for (place, disk) in backup.disks.iter().enumerate() {
                 let number = match (&disk.identity, next_by_name.get(&*disk.volume)) {
                     (Some(identity), _) => *by_identity.entry(identity).or_insert(all.len()),
-                    (None, Some(&(number, next))) if self.continues(next, *id, disk).await? => {
-                        number
+                    (None, Some(&(number, next, at))) => {
+                        let kinship = self.kinship(next, at, backup.id, disk).await?;
+                        lookalikes.extend((kinship == Kinship::Lookalike).then_some(next.id));
+                        if kinship == Kinship::Same { number } else { all.len() }
                     }
-                    (None, _) => all.len(),
+                    (None, None) => all.len(),
                 };
                 all.resize_with(all.len().max(number + 1), Series::new);
                 all[number].insert(rank, place);
-                next_by_name.insert(&disk.volume, (number, disk));
+                next_by_name.insert(&disk.volume, (number, backup, place));
             }
         }
-        Ok(all)
+        Ok((all, lookalikes))
     }
 
     /// A disk that has no identity can expire only while some backup ties it to its volume's later ones.
@@ -120,7 +148,7 @@ impl Vm {
                 let later = Vec::from_iter(later);
                 let next = later.iter().position(|(it, _)| staying.contains(&it.id));
                 for &(link, place) in later[..next.map_or(0, |it| it + 1)].iter().rev() {
-                    if self.continues(&link.disks[place], *id, disk).await? {
+                    if self.kinship(link, place, *id, disk).await? == Kinship::Same {
                         staying.insert(link.id);
                         break;
                     }
@@ -130,17 +158,38 @@ impl Vm {
         Ok(staying)
     }
 
-    /// Whether a disk that has no identity is of the same volume as the next of its name.
-    async fn continues(&self, next: &Disk, id: BackupId, disk: &Disk) -> Result<bool> {
+    /// Of the disk at this `place` in a later backup, with one in the backup `id`.
+    async fn kinship(
+        &self,
+        later: &Manifest,
+        place: usize,
+        id: BackupId,
+        disk: &Disk,
+    ) -> Result<Kinship> {
+        let next = &later.disks[place];
         // Blank disks have no pack to share, and nothing to lose.
         let are_blank = next.identity.is_none()
             && (next.size_bytes, next.data_bytes, disk.data_bytes) == (disk.size_bytes, 0, 0);
         if are_blank || next.follows == Some(id) {
-            return Ok(true);
+            return Ok(Kinship::Same);
         }
-        let packs = |disk: &Disk| self.all_packs(disk.pages.values().copied().collect());
-        let both = packs(next).await?.zip(packs(disk).await?);
-        Ok(both.is_some_and(|(next, own)| !next.is_disjoint(&own)))
+        let both = self.objects_of(next).await?.zip(self.objects_of(disk).await?);
+        let Some((next, own)) = both.filter(|(next, own)| !next.is_disjoint(own)) else {
+            return Ok(Kinship::Unrelated);
+        };
+        let [next_runs, own_runs] =
+            [&next, &own].map(|it| HashSet::<_>::from_iter(it.iter().map(|it| it.0)));
+        let has_parent = next_runs.len() > 1
+            || later.read_bytes < later.disks.iter().map(|it| it.data_bytes).sum();
+        let has_resumed = next.difference(&own).any(|it| own_runs.contains(&it.0));
+        Ok(if has_parent && !has_resumed { Kinship::Same } else { Kinship::Lookalike })
+    }
+
+    /// Its pages and packs. `None` if a page is damaged.
+    async fn objects_of(&self, disk: &Disk) -> Result<Option<HashSet<ObjectId>>> {
+        let pages = Vec::from_iter(disk.pages.values().copied());
+        let packs = self.all_packs(pages.clone()).await?;
+        Ok(packs.map(|it| it.into_iter().map(|it| it.id).chain(pages).collect()))
     }
 
     async fn can_replace(
@@ -165,10 +214,13 @@ impl Vm {
     }
 }
 
-/// A scratch disk has been replaced, and so has its replacement.
+/// A scratch disk has been replaced, and so has its replacement, and all three began blank.
 fn without_scratch(all: Vec<Series>, manifests: &[Manifest]) -> Vec<Series> {
-    let next = |series| replacement(series, &all, manifests);
-    all.iter().filter(|it| next(it).and_then(next).is_none()).cloned().collect()
+    let began_blank =
+        |it: &&Series| it.iter().any(|(&rank, &place)| manifests[rank].disks[place].began_blank);
+    let next = |series| replacement(series, &all, manifests).filter(began_blank);
+    let is_scratch = |it| Some(it).filter(began_blank).and_then(next).and_then(next).is_some();
+    all.iter().filter(|it| !is_scratch(it)).cloned().collect()
 }
 
 /// The new volume that has this one's name in the next backup. It is the same VM only while it has

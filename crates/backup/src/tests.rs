@@ -4,6 +4,7 @@ mod absence;
 mod damage;
 mod mending;
 mod order;
+mod retention_rules;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -72,11 +73,13 @@ impl Model {
             parent: parent.cloned(),
             left_out: Vec::new(),
             never_included: Vec::new(),
+            is_after_stop: false,
             evidence: Evidence::default(),
             disks: vec![NewDisk {
                 volume: "disk".into(),
                 identity: Some("1".into()),
                 follows: None,
+                began_blank: true,
                 size_bytes: BLOCKS * BLOCK,
                 limits: None,
                 source,

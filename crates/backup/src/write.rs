@@ -37,6 +37,8 @@ pub struct NewBackup {
     pub left_out: Vec<String>,
     /// See [`Manifest::never_included`].
     pub never_included: Vec<String>,
+    /// A schedule makes it because the VM has stopped.
+    pub is_after_stop: bool,
     pub evidence: Evidence,
 }
 
@@ -46,6 +48,8 @@ pub struct NewDisk {
     pub identity: Option<String>,
     /// An earlier backup whose disk of this name is known to be the same volume.
     pub follows: Option<BackupId>,
+    /// The volume is known to have been created empty.
+    pub began_blank: bool,
     pub size_bytes: u64,
     pub limits: Option<Limits>,
     pub source: Arc<dyn Source>,
@@ -79,6 +83,7 @@ impl Vm {
             mut disks,
             left_out,
             never_included,
+            is_after_stop,
             evidence,
         } = new;
         for identity in disks.iter_mut().flat_map(|it| &mut it.identity) {
@@ -133,6 +138,7 @@ impl Vm {
             sent_bytes: writer.sent_bytes.load(Relaxed),
             left_out,
             never_included,
+            is_after_stop,
             parent: parent.map(|it| it.id),
             depth: writer.audit.depth(),
             has_namesake: false,
@@ -168,7 +174,7 @@ impl Writer {
         }
         let (closing, mut disks) = (self.audit.close().await?, Vec::new());
         for (new, written) in new.into_iter().zip(written) {
-            let NewDisk { volume, identity, follows, size_bytes, limits, .. } = new;
+            let NewDisk { volume, identity, follows, began_blank, size_bytes, limits, .. } = new;
             let (mut data_bytes, mut pages, mut fingerprints) =
                 (0, BTreeMap::new(), BTreeMap::new());
             for (number, page) in (0..).zip(written) {
@@ -182,6 +188,7 @@ impl Writer {
                 volume,
                 identity,
                 follows,
+                began_blank,
                 size_bytes,
                 limits,
                 data_bytes,

@@ -5,8 +5,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::{PARITY, Vm};
-use crate::page::ObjectId;
+use super::Vm;
 use crate::parity::{self, Parity, SHARD_BYTES};
 use crate::tasks::blocking;
 use crate::{Error, Location, Result};
@@ -17,13 +16,12 @@ impl Vm {
         self.put_bytes(path, blocking(move || Ok(parity::encode(&stored))).await?).await
     }
 
-    /// Gives a page or a pack its parity, unless it has the right one. Returns the bytes sent.
-    pub(super) async fn renew_parity(&self, id: ObjectId, stored: Vec<u8>) -> Result<u64> {
-        let path = self.data_path(id) + PARITY;
+    /// Stores an object's parity at `path`, unless the right one is there. Returns the bytes sent.
+    pub(super) async fn renew_parity(&self, path: &str, stored: Vec<u8>) -> Result<u64> {
         let right = blocking(move || Ok(parity::encode(&stored))).await?;
-        match self.shared.storage.get(&path, None).await {
+        match self.shared.storage.get(path, None).await {
             Ok(Some(found)) if found == right => Ok(0),
-            _ => self.put_bytes(&path, right).await,
+            _ => self.put_bytes(path, right).await,
         }
     }
 

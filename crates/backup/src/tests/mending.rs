@@ -164,3 +164,65 @@ async fn a_restore_that_accepts_loss_gives_every_block_that_it_does_not_name_as_
     }
     assert!(kept.len() > 4, "{kept:?}");
 }
+
+/// W941.
+#[tokio::test]
+async fn verifying_gives_parity_to_every_object_of_a_backup_that_has_none() {
+    let store = Arc::new(InMemory::new());
+    let vm = open(store.clone(), key()).await.unwrap();
+    let (_, backups) = two_backups(&vm).await;
+    for path in paths(&store).await {
+        match path.extension() {
+            Some("parity") => store.delete(&path).await.unwrap(),
+            Some("made") => drop(store.put(&path, "".into()).await.unwrap()),
+            _ => {}
+        }
+    }
+    assert!(is_whole(&vm).await);
+    for path in paths(&store).await.iter().filter(|it| it.as_ref().starts_with("vms/")) {
+        if !matches!(path.extension(), Some("parity" | "made")) {
+            flip(&store, path, |length| length / 2).await;
+        }
+    }
+    for (backup, blocks) in backups {
+        assert!(restore(&vm, backup.id).await.unwrap() == blocks);
+    }
+}
+
+/// W941.
+#[tokio::test]
+async fn a_deletion_leaves_nothing_of_a_backup_that_is_being_given_parity() {
+    let whole = Arc::new(InMemory::new());
+    let vm = open(whole.clone(), None).await.unwrap();
+    let id = Model::default().back_up(&vm, None).await.unwrap().id;
+    whole.put(&format!("vms/vm/backups/{id}.made").into(), "".into()).await.unwrap();
+    for (calls, is_verifier_slow) in (0..5).flat_map(|it| [(it, false), (it, true)]) {
+        let store = Arc::new(whole.fork());
+        let link = Link::new(&store, false);
+        let (slow, quick) = (link.open(calls).await, open(store, None).await.unwrap());
+        let job = async |vm: &Vm, verifies| match verifies {
+            true => drop(vm.verify(&[id], Arc::new(())).await.unwrap()),
+            false => vm.delete(id).await.unwrap(),
+        };
+        let (_, other) =
+            link.around(job(&slow, is_verifier_slow), job(&quick, !is_verifier_slow)).await;
+        assert!(other.is_none() || quick.listed().await.unwrap().is_empty(), "at call {calls}");
+    }
+}
+
+/// W941.
+#[tokio::test]
+async fn a_label_with_any_bit_flipped_is_named_and_the_right_key_is_not_blamed() {
+    for key in [None, key()] {
+        let (store, path) = (Arc::new(InMemory::new()), Path::from("baton-backups.json"));
+        open(store.clone(), key.clone()).await.unwrap();
+        let whole = read(&store, &path).await;
+        for bit in 0..8 * whole.len() {
+            let mut label = whole.clone();
+            label[bit / 8] ^= 1 << (bit % 8);
+            store.put(&path, label.into()).await.unwrap();
+            let said = open(store.clone(), key.clone()).await.err().unwrap().to_string();
+            assert!(said.contains("baton-backups.json is damaged"), "{said}");
+        }
+    }
+}

@@ -42,6 +42,9 @@ pub struct Create {
     /// Begin a new repository, though this cluster has made backups to one in that place
     #[arg(long)]
     pub new_repository: bool,
+    /// A schedule asks for it because the VM has stopped.
+    #[arg(skip)]
+    pub is_after_stop: bool,
 }
 
 /// What the repository had before the snapshot was taken.
@@ -233,8 +236,16 @@ impl Create {
                 late: self.late(api, snapshot, &cluster).await?,
             };
             let origin = snapshot.into();
-            let new =
-                NewBackup { origin, cluster, parent, disks, left_out, never_included, evidence };
+            let new = NewBackup {
+                origin,
+                cluster,
+                parent,
+                disks,
+                left_out,
+                never_included,
+                is_after_stop: self.is_after_stop,
+                evidence,
+            };
             Ok(vm.back_up(new, progress).await?)
         };
         let made = interruptions.cut_short(copy).await;
@@ -264,7 +275,7 @@ async fn check_not_following(api: &Client, vm: &Vm) -> Result<(), Error> {
 }
 
 /// It outlasts a replacement of the authority.
-async fn cluster_id(api: &Client) -> Result<String, Error> {
+pub async fn cluster_id(api: &Client) -> Result<String, Error> {
     Ok(Trust::parse(&api.authority().await?.pem)?.cluster().to_string())
 }
 
@@ -285,23 +296,29 @@ fn disks(
     base: Option<&(Snapshot, Manifest)>,
     cluster: &str,
 ) -> Result<Vec<NewDisk>, Error> {
-    let disk = |SnapshotDisk { volume, volume_id, size_bytes, limits, .. }: &SnapshotDisk| {
-        let is_same = |it: &SnapshotDisk| {
-            volume_id.is_some() && (&it.volume, &it.volume_id) == (volume, volume_id)
+    let disk =
+        |SnapshotDisk { volume, volume_id, size_bytes, limits, began_blank, .. }: &SnapshotDisk| {
+            let is_same = |it: &SnapshotDisk| {
+                volume_id.is_some() && (&it.volume, &it.volume_id) == (volume, volume_id)
+            };
+            let earlier =
+                base.filter(|(snapshot, _)| snapshot.disks.iter().any(is_same)).map(|it| &it.1);
+            // A volume keeps the identity that its first backup gave it.
+            let inherited = earlier.and_then(|it| it.disk(volume)?.identity.clone());
+            Ok(NewDisk {
+                volume: volume.clone(),
+                identity: inherited.or(identity(cluster, *volume_id)),
+                follows: earlier.map(|it| it.id),
+                began_blank: *began_blank,
+                size_bytes: *size_bytes,
+                limits: *limits,
+                source: open_export(
+                    &export.exports[volume],
+                    &export.host,
+                    export.since.as_deref(),
+                )?,
+            })
         };
-        let earlier =
-            base.filter(|(snapshot, _)| snapshot.disks.iter().any(is_same)).map(|it| &it.1);
-        // A volume keeps the identity that its first backup gave it.
-        let inherited = earlier.and_then(|it| it.disk(volume)?.identity.clone());
-        Ok(NewDisk {
-            volume: volume.clone(),
-            identity: inherited.or(identity(cluster, *volume_id)),
-            follows: earlier.map(|it| it.id),
-            size_bytes: *size_bytes,
-            limits: *limits,
-            source: open_export(&export.exports[volume], &export.host, export.since.as_deref())?,
-        })
-    };
     snapshot.disks.iter().map(disk).collect()
 }
 

@@ -17,7 +17,8 @@ use std::time::Duration;
 use baton_api::{Client, Retention};
 use baton_backup::Error::{Damaged, Overtaken, Unreadable};
 use baton_backup::{
-    ABANDON_AFTER, BackupId, History, Key, Location, Manifest, Progress, Repository, Summary, Vm,
+    ABANDON_AFTER, BackupId, Expiry, History, Key, Location, Manifest, Progress, Repository,
+    Summary, Vm,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
@@ -416,14 +417,16 @@ impl Row for Pruned {
 
 async fn expired(vm: &Vm, keep: Option<Retention>) -> Result<Vec<BackupId>, Error> {
     let Some(keep) = keep else { return Ok(Vec::new()) };
-    let expiry = vm.expiry(keep).await?;
-    for id in expiry.spared {
-        eprintln!(
-            "warning: backup {id} of {} is kept, since no later one that is whole takes its place",
-            vm.name()
-        );
-    }
-    Ok(expiry.expired)
+    let Expiry { expired, spared } = vm.expiry(keep).await?;
+    spared.into_iter().for_each(|id| eprintln!("warning: {}", is_spared(vm, id)));
+    Ok(expired)
+}
+
+fn is_spared(vm: &Vm, id: BackupId) -> String {
+    format!(
+        "backup {id} of {} is kept, since no later one that is whole takes its place",
+        vm.name()
+    )
 }
 
 async fn delete(vm: &Vm, deleted: Vec<BackupId>, abandon_after: Duration) -> Result<Pruned, Error> {

@@ -7,15 +7,15 @@ use std::num::NonZero;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use baton_api::{BACKUP_CLAIM_S, BackupJob, BackupReport, BackupSchedule, Client, Code, Retention};
+use baton_api::{BACKUP_CLAIM_S, BackupJob, BackupReport, BackupSchedule, Client, Code};
 use baton_backup::Error::{Denied, NoRoom, Storage};
-use baton_backup::{ABANDON_AFTER, Manifest, Progress, Repository, Vm};
+use baton_backup::{ABANDON_AFTER, BackupId, Expiry, Manifest, Progress, Repository, Vm};
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
-use super::create::{Create, stopped_disks};
+use super::create::{Create, cluster_id, stopped_disks};
 use super::snapshots::Subjects;
-use super::{avoided, delete, expired, has_rival};
+use super::{avoided, delete, has_rival, is_spared};
 use crate::error::Error;
 use crate::image::unique;
 use crate::logging::Logging;
@@ -194,6 +194,7 @@ impl Worker<'_> {
             supersedes: Vec::new(),
             full: false,
             new_repository: false,
+            is_after_stop: job.stopped,
         };
         // A volume that only has the name of a VM that is gone must not pass for all of it.
         let volumes = async {
@@ -218,21 +219,46 @@ impl Worker<'_> {
     }
 
     async fn prune(&self, job: &BackupJob, vm: &Vm) -> Result<(), Error> {
-        let mut expired = expired(vm, job.keep).await?;
-        // The schedule may have been changed since the claim, to save these very backups.
-        if !expired.is_empty() && self.retention(job).await? != job.keep {
-            expired.clear();
-        }
-        delete(vm, expired, ABANDON_AFTER).await.map(drop)
+        delete(vm, self.expired(job, vm).await?, ABANDON_AFTER).await.map(drop)
     }
 
-    /// By the schedules themselves, which a job follows only after a while.
-    async fn retention(&self, job: &BackupJob) -> Result<Option<Retention>, Error> {
+    /// A rule is for the backups that its author had in mind. The default knows no VM, so it leaves those
+    /// of other clusters alone. A VM's own is also for those that it has taken over, by a restore or a promotion.
+    async fn expired(&self, job: &BackupJob, vm: &Vm) -> Result<Vec<BackupId>, Error> {
+        let Some(keep) = job.keep else { return Ok(Vec::new()) };
+        let Some(schedule) = self.schedule(job).await? else { return Ok(Vec::new()) };
+        let (history, cluster) = (vm.history().await?, cluster_id(self.api).await?);
+        let (others, advice) = match schedule.attachment {
+            Some(_) => (history.not_followed_by(&cluster), "`baton backup prune` counts them too"),
+            None => (history.not_made_by(&cluster), "To prune them, give the VM its own schedule"),
+        };
+        let Expiry { mut expired, spared } = vm.expiry_sparing(keep, &others).await?;
+        // Another cluster may have made one meanwhile.
+        expired.retain(|&id| history.get(id).is_some());
+        let (others, spared): (Vec<_>, Vec<_>) = spared.iter().partition(|it| others.contains(it));
+        spared.into_iter().for_each(|&id| tracing::warn!("{}", is_spared(vm, id)));
+        if !others.is_empty() {
+            let backups = Vec::from_iter(others.iter().map(ToString::to_string)).join(" ");
+            tracing::warn!(
+                vm = vm.name(),
+                backups,
+                "these backups are kept, since another cluster may have made them. {advice}"
+            );
+        }
+        // The schedule may have been changed meanwhile, to save these very backups.
+        if !expired.is_empty() && self.schedule(job).await? != Some(schedule) {
+            expired.clear();
+        }
+        Ok(expired)
+    }
+
+    /// `None` unless it is still as the job says, which follows it only after a while.
+    async fn schedule(&self, job: &BackupJob) -> Result<Option<BackupSchedule>, Error> {
         let schedules = self.api.all::<BackupSchedule>().await?;
         let of = |vm| schedules.iter().find(|it| it.attachment.as_ref() == vm);
-        let schedule = of(Some(&job.attachment)).or(of(None));
-        Ok(schedule
-            .filter(|it| it.every_s > 0 && it.repository == job.repository)
-            .and_then(|it| it.keep))
+        let is_the_jobs = |it: &&BackupSchedule| {
+            it.every_s > 0 && it.repository == job.repository && it.keep == job.keep
+        };
+        Ok(of(Some(&job.attachment)).or(of(None)).filter(is_the_jobs).cloned())
     }
 }

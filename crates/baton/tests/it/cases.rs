@@ -41,8 +41,8 @@ cases! {
     #[ignore = "slow"] revert_beside_a_node_at_89 { known_bug!("W938" fails with "the revert had not ended"); }
     #[ignore = "slow"] enospc_beside_an_empty_spare { known_bug!("W939" fails with "still get ENOSPC"); }
     #[ignore = "it writes 150 MiB"] no_creation_beside_a_full_node { known_bug!("W940" fails with "no volume can be created"); }
-    #[ignore = "needs 0.3.0"] old_manifest_gets_no_parity { known_bug!("W941" fails with "one bit has cost the whole backup"); }
-    rotten_label_blames_the_key { known_bug!("W941" fails with "with the right key"); }
+    #[ignore = "needs 0.3.0"] old_manifest_gets_no_parity {}
+    rotten_label_blames_the_key {}
     #[ignore = "it waits for set times"] repeated_finalise_ends_rollback { known_bug!("W942" fails with "there is no way back"); }
     join_again_ignores_options { known_bug!("W943" fails with "the config still has"); }
     bad_zone_name_sticks { known_bug!("W943" fails with "the corrected commands fail"); }

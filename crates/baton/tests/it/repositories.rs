@@ -1,6 +1,7 @@
 //! `baton backup` and `baton standby`, with a folder and with a real S3 server.
 
 mod faults;
+mod pruning;
 mod rot;
 mod sector_sizes;
 mod times;

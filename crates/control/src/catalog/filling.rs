@@ -3,8 +3,8 @@
 //! From version 21 the row has a field for that. Its `creator` can say so in any version, by a prefix,
 //! and is in the volume's label too. See journal/bugs/L465-a-killed-restore-without-its-attachment.md.
 
-use baton_api::is_filler;
-use baton_proto::Generation;
+use baton_api::{is_filler, is_scaffolding};
+use baton_proto::{Generation, is_valid_name};
 
 use super::rows::Volume;
 
@@ -41,6 +41,21 @@ impl Volume {
             self.creator = Some(format!("{FINISHED}{filler}"));
         }
         self.is_unfinished.0 = false;
+    }
+
+    /// Whether it was created empty, and not to be given data that another volume or an image had.
+    pub fn began_blank(&self) -> bool {
+        let is_filled_by = |creator: &String| {
+            let name = [UNFINISHED, FINISHED].iter().find_map(|it| creator.strip_prefix(it));
+            // A standby's pointer is no name, and `move-in` gives the VM's.
+            is_scaffolding(name.unwrap_or(creator))
+                || !is_valid_name(creator)
+                || [&self.attachment, &self.last_vm.0].iter().any(|it| it.as_ref() == Some(creator))
+        };
+        self.from.is_none()
+            && self.follows.0.is_none()
+            && self.lineage.0.source.is_none()
+            && !self.creator.as_ref().is_some_and(is_filled_by)
     }
 
     fn filler_behind(&self, prefix: &str) -> Option<&str> {

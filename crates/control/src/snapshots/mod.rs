@@ -376,6 +376,7 @@ fn shown(snapshot: Snapshot, details: &Details) -> api::Snapshot {
         held_bytes: details.held_alone.get(&(disk.id, snapshot.id)).copied(),
         limits: details.volumes.get(&disk.id).map(Volume::shown_limits),
         follows: details.volumes.get(&disk.id).and_then(Volume::shown_follows),
+        began_blank: details.volumes.get(&disk.id).is_some_and(Volume::began_blank),
     };
     let created = jiff::Timestamp::from_millisecond(snapshot.created_ms.cast_signed());
     api::Snapshot {

@@ -3,7 +3,7 @@
 use super::faults::start;
 use super::*;
 
-fn job(cluster: &TestCluster) -> Value {
+pub(super) fn job(cluster: &TestCluster) -> Value {
     cluster.api.get("backup-jobs").ok::<Value>()["items"][0].clone()
 }
 
@@ -12,14 +12,14 @@ fn has_error(cluster: &TestCluster, words: &str) -> bool {
 }
 
 impl Site {
-    fn worker(&self, cluster: &TestCluster, options: &str) -> Background {
+    pub(super) fn worker(&self, cluster: &TestCluster, options: &str) -> Background {
         let mut command = self.command(cluster, &format!("backup serve --host h2 {options}"));
         let worker = Background::spawn(command.stderr(fs::File::create(self.path("log")).unwrap()));
         wait_until("it had started", || self.count_in_log("waiting for backups") > 0);
         worker
     }
 
-    fn count_in_log(&self, words: &str) -> usize {
+    pub(super) fn count_in_log(&self, words: &str) -> usize {
         fs::read_to_string(self.path("log")).unwrap().matches(words).count()
     }
 }
