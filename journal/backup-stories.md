@@ -38,6 +38,9 @@ The last two were new, and are fixed. After the first fixes it also found that a
 
 It does not stop a command within its copying, damage the repository, use a bucket or run workers. Other tests do each of those.
 
+[A second kind of story](../crates/baton/tests/it/random_backups/story/keeping.rs) is about pruning. Its VM fails over, and has its data disk restored. Workers prune by a default or by the VM's own schedule, and `backup prune` runs while the repository's folder is away for moments.
+Each volume's newest backups must stay, as must another cluster's under a default, and all must verify. On 0.4.0 each of the first six seeds fails within 20 steps: three on data that was swept (L900), two on a backup that a worker pruned, and one on a write under the bare path.
+
 ## What went wrong
 
 - Stops were first drawn among all calls, most of which only read. One seed in four then failed on 0.3.0.

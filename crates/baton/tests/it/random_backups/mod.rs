@@ -23,8 +23,11 @@ const STEPS: usize = 100;
 /// One test each. On 0.3.0 they showed W451, W450, W452 and L400.
 const SEEDS: [u64; 4] = [2, 3, 7, 8];
 
-fn seeds() -> Vec<u64> {
-    let Ok(given) = env::var("BATON_BACKUP_SEEDS") else { return SEEDS.into() };
+const KEEPING_STEPS: usize = 12;
+const KEEPING_SEEDS: [u64; 1] = [0];
+
+fn seeds(usual: &[u64]) -> Vec<u64> {
+    let Ok(given) = env::var("BATON_BACKUP_SEEDS") else { return usual.into() };
     let (first, end) = given.split_once("..").expect("seeds are given as FIRST..END");
     (first.parse().unwrap()..end.parse().unwrap()).collect()
 }
@@ -34,7 +37,7 @@ fn program() -> PathBuf {
 }
 
 fn tell(share: usize) {
-    for seed in seeds().into_iter().skip(share).step_by(SEEDS.len()) {
+    for seed in seeds(&SEEDS).into_iter().skip(share).step_by(SEEDS.len()) {
         story::Story::new(seed).tell(STEPS);
     }
 }
@@ -57,6 +60,13 @@ fn every_success_gives_the_right_bytes_in_a_third_share_of_stories() {
 #[test]
 fn every_success_gives_the_right_bytes_in_a_fourth_share_of_stories() {
     tell(3);
+}
+
+#[test]
+fn nothing_that_a_rule_keeps_is_gone_after_remounts_failovers_and_restored_disks() {
+    for seed in seeds(&KEEPING_SEEDS) {
+        story::keeping::Keeping::tell(seed, KEEPING_STEPS);
+    }
 }
 
 /// W512.

@@ -1,6 +1,7 @@
 //! The steps of a story, each of which checks what it can. A failed test prints them.
 
 mod commands;
+pub mod keeping;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
@@ -135,6 +136,10 @@ impl Story {
         for _ in 0..steps {
             self.step();
         }
+        self.check_all();
+    }
+
+    fn check_all(&self) {
         for (id, state) in self.backups.iter().filter(|it| self.listed.contains(&it.0)) {
             assert!(self.contents(1 - state.site, id) == state.disks, "backup {id} has changed");
         }
