@@ -58,6 +58,12 @@ impl Layout {
     }
 }
 
+/// The length of the longest stretch of whole shards that an object may lose.
+pub fn mendable_bytes(object_bytes: usize) -> usize {
+    let Layout { shard_bytes, recoveries, .. } = Layout::of(object_bytes);
+    shard_bytes * recoveries
+}
+
 /// The same object always gives the same bytes.
 pub fn encode(object: &[u8]) -> Vec<u8> {
     let length = u32::try_from(object.len()).expect("no object has 4 GiB").to_le_bytes();

@@ -29,7 +29,7 @@ use crate::read::damage_apart;
 use crate::seal::{Sealer, Sum};
 use crate::storage::{Storage, in_folder};
 use crate::tasks::{PACKS_AT_ONCE, blocking};
-use crate::{BackupId, Error, Key, Location, Manifest, Result};
+use crate::{BackupId, Error, Key, Location, Manifest, Result, Summary};
 
 const LABEL: &str = "baton-backups.json";
 const PROBE: &str = "baton-backups.probe";
@@ -272,6 +272,24 @@ impl Shared {
         ask().await
     }
 
+    /// The inner error says why a call fails for this object alone. It must have failed again after the
+    /// label was seen, or an outage that has just ended would pass for damage.
+    async fn for_one_object<T, F>(&self, ask: impl Fn() -> F) -> Result<Result<Option<T>, String>>
+    where
+        F: Future<Output = Result<Option<T>>>,
+    {
+        let mut cause = String::new();
+        for _ in 0..2 {
+            match self.confirmed(&ask).await {
+                Err(Error::Storage(its)) if matches!(self.label().await, Ok(Some(_))) => {
+                    cause = its
+                }
+                answer => return answer.map(Ok),
+            }
+        }
+        Ok(Err(cause))
+    }
+
     async fn check_present(&self) -> Result<()> {
         let away = || format!("{} no longer has its {LABEL}. Is its storage there?", self.location);
         self.storage.find(LABEL).await?.ok_or_else(|| Error::Storage(away()))
@@ -339,10 +357,9 @@ impl Vm {
     async fn find_manifest(&self, id: BackupId) -> Result<Found<Manifest>> {
         let (path, receipt) = (self.root_path(id), self.root_path(id) + RECEIPT);
         match self.get(&path, Some(&receipt), parse_root).await? {
-            // It is not put back, since that could undo its deletion.
             Some(found) => {
                 if found.is_mended {
-                    self.report_mended(&path, false);
+                    self.report_mended(&path, self.try_writing(self.put_back(&found)).await);
                 }
                 Ok(found)
             }
@@ -351,6 +368,16 @@ impl Vm {
             }
             None => Err(Error::NotFound(format!("{} has no backup {id}", self.name))),
         }
+    }
+
+    /// Fails unless the manifest of a backup that has been chosen could be read at the time. What made
+    /// the choice has otherwise seen neither its cluster nor its disks.
+    pub async fn check_known(&self, backup: &Summary) -> Result<()> {
+        if backup.is_readable() {
+            return Ok(());
+        }
+        self.manifest(backup.id).await?;
+        Err(Error::Overtaken("a backup's manifest could not be read for a time"))
     }
 
     /// The next [sweep](Self::sweep) frees what only this backup has.
@@ -411,7 +438,15 @@ impl Vm {
 
     pub(crate) async fn has_root(&self, name: &str) -> Result<bool> {
         let path = self.root_path(name);
-        Ok(self.shared.confirmed(|| self.shared.storage.find(&path)).await?.is_some())
+        match self.shared.confirmed(|| self.shared.storage.find(&path)).await {
+            // A manifest that has rotted may fail every call. Its receipt is a root too, and is deleted first.
+            Err(Error::Storage(_))
+                if matches!(self.shared.storage.find(&(path + RECEIPT)).await, Ok(Some(()))) =>
+            {
+                Ok(true)
+            }
+            found => Ok(found?.is_some()),
+        }
     }
 
     pub(crate) async fn get_root<T>(&self, name: &str) -> Result<Option<T>>
@@ -431,7 +466,10 @@ impl Vm {
 
     pub(crate) async fn delete_root(&self, name: &str) -> Result<()> {
         let path = self.root_path(name);
-        self.shared.confirmed(|| self.shared.storage.delete(&path)).await.map(drop)
+        let deleted = self.shared.for_one_object(|| self.shared.storage.delete(&path)).await?;
+        deleted
+            .map(drop)
+            .map_err(|cause| Error::damaged(path, format!("can't be deleted: {cause}")))
     }
 
     /// Every page and pack. One that is missed is only kept, sent again or read.
@@ -606,15 +644,9 @@ impl Vm {
     }
 
     async fn get_stored(&self, path: &str) -> Result<Option<Vec<u8>>> {
-        let ask = || async {
-            match self.shared.storage.get(path, None).await {
-                Err(Error::Storage(cause)) if matches!(self.shared.label().await, Ok(Some(_))) => {
-                    Err(Error::Unreadable { object: path.into(), cause })
-                }
-                stored => stored,
-            }
-        };
-        self.shared.confirmed(ask).await.inspect(|_| self.step())
+        let stored = self.shared.for_one_object(|| self.shared.storage.get(path, None)).await?;
+        self.step();
+        stored.map_err(|cause| Error::Unreadable { object: path.into(), cause })
     }
 
     /// Returns what it has stored.

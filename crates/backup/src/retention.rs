@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use baton_api::Retention;
+use futures_util::TryFutureExt;
 use jiff::civil::Date;
 use jiff::tz::Offset;
 
@@ -49,13 +50,15 @@ impl Vm {
         keep: Retention,
         exempt: &BTreeSet<BackupId>,
     ) -> Result<Expiry> {
-        let (mut ids, mut manifests) = (self.backups().await?, Vec::new());
+        let (history, mut manifests) = (self.read_manifests().await?.1, Vec::new());
+        let mut ids = Vec::from_iter(history.backups().map(|it| it.id));
         let (mut kept, mut spared) = (kept_by_rules(&ids, keep), exempt.clone());
         if kept.len() == ids.len() {
             return Ok(Expiry::default());
         }
-        for &id in &ids {
-            match self.manifest(id).await {
+        for backup in history.backups() {
+            let id = backup.id;
+            match self.check_known(backup).and_then(|()| self.manifest(id)).await {
                 // Either it has been deleted, or nothing tells what it holds.
                 Err(Error::NotFound(_)) => drop(kept.insert(id)),
                 // Its folder may have returned just as its receipt was looked for.

@@ -111,6 +111,18 @@ pub async fn in_folder<T: Send + 'static>(
     blocking(move || work(&folder, &path)).await
 }
 
+/// What a bucket sends of an object, from this offset, before it fails.
+pub async fn until_failure(bucket: &Arc<dyn ObjectStore>, path: &str, start: u64) -> Vec<u8> {
+    let (mut bytes, options) = (Vec::new(), GetOptions::new().with_range(Some(start..)));
+    if let Ok(answer) = bucket.get_opts(&path.into(), options).await {
+        let mut parts = answer.into_stream();
+        while let Some(Ok(part)) = parts.next().await {
+            bytes.extend_from_slice(&part);
+        }
+    }
+    bytes
+}
+
 fn if_found<T>(answer: object_store::Result<T>) -> Result<Option<T>> {
     match answer {
         Err(object_store::Error::NotFound { .. }) => Ok(None),

@@ -158,6 +158,8 @@ struct Link {
     /// If not 0 it does not wait, but leads to an empty bucket for so many calls.
     empty_for: i64,
     nowhere: Arc<InMemory>,
+    /// If not 0 it does not wait, but fails so many calls.
+    fails_for: i64,
     is_full: bool,
     /// Reads of this object's first sector fail.
     bad_sector: Option<Path>,
@@ -173,6 +175,7 @@ impl Link {
             calls_left,
             dies,
             empty_for: 0,
+            fails_for: 0,
             nowhere: Arc::default(),
             is_full: false,
             bad_sector: None,
@@ -191,6 +194,9 @@ impl Link {
         match self.calls_left.fetch_sub(1, Relaxed) {
             ..=0 if self.dies => {
                 return Err(os::Error::Generic { store: "link", source: "dead".into() });
+            }
+            left if (1 - self.fails_for..=0).contains(&left) => {
+                return Err(os::Error::Generic { store: "link", source: "out".into() });
             }
             left if (1 - self.empty_for..=0).contains(&left) => return Ok(&self.nowhere),
             0 => {
@@ -256,7 +262,8 @@ impl ObjectStore for Link {
     }
 
     async fn get_opts(&self, at: &Path, how: os::GetOptions) -> os::Result<os::GetResult> {
-        let is_beyond = matches!(&how.range, Some(os::GetRange::Bounded(it)) if it.start >= BLOCK);
+        use os::GetRange::{Bounded, Offset};
+        let is_beyond = matches!(how.range, Some(Bounded(Range { start, .. }) | Offset(start)) if start >= BLOCK);
         if self.bad_sector.as_ref() == Some(at) && !is_beyond {
             return Err(os::Error::Generic { store: "link", source: "bad sector".into() });
         }

@@ -1,14 +1,17 @@
 //! Storing an object's [parity](crate::parity), and mending the object from it.
 //!
 //! Parity is an object of its own, so a release that knows none reads everything else as before.
-//! A page or a pack that has been mended is put back, which heals every backup that shares it.
+//! An object that has been mended is put back, which heals every backup that shares it.
 
+use std::slice;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::Vm;
+use super::{Found, RECEIPT, Vm};
+use crate::hold::Kept;
 use crate::parity::{self, Parity, SHARD_BYTES};
+use crate::storage::{Storage, until_failure};
 use crate::tasks::blocking;
-use crate::{Error, Location, Result};
+use crate::{Error, Hold, Location, Manifest, Result};
 
 impl Vm {
     /// Returns the bytes that it takes.
@@ -39,25 +42,52 @@ impl Vm {
         let Some(parity) = parity else { return Ok(None) };
         let found = match (found, Parity::parse(&parity)) {
             (Some(found), _) => found,
-            (None, Some(parity)) => self.readable_sectors(path, parity.object_bytes()).await,
+            (None, Some(parity)) => self.readable_part(path, parity.object_bytes()).await,
             (None, None) => return Ok(None),
         };
         blocking(move || Ok(Parity::parse(&parity).and_then(|it| it.mend(found)))).await
     }
 
-    /// One bad sector fails the read of a whole file. A bucket has no such sectors.
-    async fn readable_sectors(&self, path: &str, length: usize) -> Vec<u8> {
-        let mut found = Vec::new();
-        if let Location::Folder(_) = self.location() {
-            for start in (0..length).step_by(SHARD_BYTES) {
-                let end = length.min(start + SHARD_BYTES);
-                let sector = self.shared.storage.get(path, Some(start as u64..end as u64));
-                found.extend_from_slice(&sector.await.ok().flatten().unwrap_or_default());
-                found.resize(end, 0);
-                self.step();
+    /// What can be read of an object that can't be read whole. The rest is zeros.
+    async fn readable_part(&self, path: &str, length: usize) -> Vec<u8> {
+        let (mut found, storage) = (Vec::new(), &self.shared.storage);
+        if let (Storage::Bucket(bucket), Location::S3 { .. }) = (storage, self.location()) {
+            // Each failure is repeated for long. So it reads up to the damage, and then skips all that parity mends.
+            found = until_failure(bucket, path, 0).await;
+            let resumed = found.len() / SHARD_BYTES * SHARD_BYTES + parity::mendable_bytes(length);
+            if resumed < length {
+                found.resize(resumed, 0);
+                found.extend(until_failure(bucket, path, resumed as u64).await);
             }
+            found.resize(length, 0);
+            return found;
+        }
+        for start in (0..length).step_by(SHARD_BYTES) {
+            let end = length.min(start + SHARD_BYTES);
+            let sector = storage.get(path, Some(start as u64..end as u64));
+            found.extend_from_slice(&sector.await.ok().flatten().unwrap_or_default());
+            found.resize(end, 0);
+            self.step();
         }
         found
+    }
+
+    /// For a manifest that has been mended. That may undo its deletion for a moment, so a hold keeps its
+    /// objects until its receipt has shown that the backup is still wanted.
+    pub(super) async fn put_back(
+        &self,
+        Found { value, stored, .. }: &Found<Manifest>,
+    ) -> Result<u64> {
+        let (id, receipt) = (value.id, format!("{}{RECEIPT}", value.id));
+        let kept = Kept { backup: Some(value.clone()), ..Kept::default() };
+        let hold = Hold::take_over(self, "mending", &kept, slice::from_ref(&receipt)).await?;
+        let hold = hold.ok_or(Error::Overtaken("this backup has just been deleted"))?;
+        let put = self.put_bytes(&self.root_path(id), stored.clone()).await;
+        if !self.has_root(&receipt).await? {
+            self.delete(id).await?;
+        }
+        hold.release().await;
+        put
     }
 
     /// For a write that a reader can do without. Returns whether it was made.

@@ -26,12 +26,14 @@ async fn prune(vm: &Vm) -> Result<Swept> {
     vm.sweep(ABANDON_AFTER).await
 }
 
-/// Runs `job` on copies of the bucket, each of which is empty for another stretch of the job's calls.
+/// Runs `job` on copies of the bucket, each of which is empty, or fails, for another stretch of the job's calls.
 async fn with_each_gap(whole: &InMemory, job: impl AsyncFn(&Vm, Arc<InMemory>)) {
     for start in 0.. {
-        for length in [1, 2, 3, 4, 6, 9, 1000] {
+        for (empty_for, fails_for) in
+            [1, 2, 3, 4, 6, 9, 1000].into_iter().flat_map(|it| [(it, 0), (0, it)])
+        {
             let store = Arc::new(whole.fork());
-            let link = Link { empty_for: length, ..Link::new(&store, false) };
+            let link = Link { empty_for, fails_for, ..Link::new(&store, false) };
             job(&link.open(start).await, store).await;
             if link.calls_left.load(Relaxed) > 0 {
                 return assert!(start > 5);
@@ -55,7 +57,7 @@ async fn a_bucket_that_seems_empty_for_any_part_of_a_pruning_loses_nothing_that_
     .await;
 }
 
-/// L901.
+/// L901, L1146.
 #[tokio::test]
 async fn a_bucket_that_seems_empty_for_a_time_fails_a_reader_but_never_misleads_it() {
     let whole = Arc::new(InMemory::new());
@@ -64,6 +66,7 @@ async fn a_bucket_that_seems_empty_for_a_time_fails_a_reader_but_never_misleads_
         let read = async {
             let ids = vm.backups().await?;
             assert_eq!((ids.len(), ids.last()), (3, Some(&newest)));
+            assert!(vm.history().await?.backups().all(Summary::is_readable));
             let verdicts = vm.verify(&ids, Arc::new(())).await?;
             assert!(verdicts.len() == 3 && verdicts.iter().all(|it| it.damage.is_empty()));
             Ok(())

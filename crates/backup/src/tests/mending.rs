@@ -226,3 +226,47 @@ async fn a_label_with_any_bit_flipped_is_named_and_the_right_key_is_not_blamed()
         }
     }
 }
+
+/// W1142.
+#[tokio::test]
+async fn an_object_of_which_a_bucket_sends_only_a_part_is_mended() {
+    let store = Arc::new(InMemory::new());
+    let vm = open(store.clone(), None).await.unwrap();
+    let (_, [(backup, blocks), _]) = two_backups(&vm).await;
+    let pack = vm.get_page(backup.disks[0].pages[&0]).await.unwrap().packs[0];
+    let bad_sector = Some(Path::from(format!("vms/vm/data/{}", pack.id)));
+    let vm = Link { bad_sector, ..Link::new(&store, false) }.open(i64::MAX).await;
+    assert!(restore(&vm, backup.id).await.unwrap() == blocks);
+}
+
+/// L1141.
+#[tokio::test]
+async fn a_backup_whose_manifest_fails_every_call_restores_and_is_built_on() {
+    let store = Arc::new(InMemory::new());
+    let (mut disk, [_, (backup, blocks)]) =
+        two_backups(&open(store.clone(), None).await.unwrap()).await;
+    let bad_sector = Some(Path::from(format!("vms/vm/backups/{}", backup.id)));
+    let vm = Link { bad_sector, ..Link::new(&store, false) }.open(i64::MAX).await;
+    assert!(restore(&vm, backup.id).await.unwrap() == blocks);
+    assert_eq!(disk.back_up(&vm, Some(&backup)).await.unwrap().parent, Some(backup.id));
+}
+
+/// L1141.
+#[tokio::test]
+async fn a_mended_manifest_is_put_back_unless_its_backup_is_deleted_meanwhile() {
+    let rotten = Arc::new(InMemory::new());
+    let vm = open(rotten.clone(), None).await.unwrap();
+    let id = Model::default().back_up(&vm, None).await.unwrap().id;
+    let path = Path::from(format!("vms/vm/backups/{id}"));
+    let whole = read(&rotten, &path).await;
+    flip(&rotten, &path, |length| length / 2).await;
+    for calls in 0.. {
+        let store = Arc::new(rotten.fork());
+        let link = Link::new(&store, false);
+        let (slow, quick) = (link.open(calls).await, open(store.clone(), None).await.unwrap());
+        if link.around(slow.manifest(id), quick.delete(id)).await.1.is_none() {
+            return assert_eq!(read(&store, &path).await, whole);
+        }
+        assert_eq!(paths(&store).await, [Path::from("baton-backups.json")], "at call {calls}");
+    }
+}

@@ -41,6 +41,9 @@ pub async fn choose(
         (None, Some(id)) => history.next_after(id, Timestamp::now()).map_err(|it| stop(vm, it))?.id,
         (None, None) => first(vm, record, &history).await?,
     };
+    if let Some(chosen) = history.get(id).filter(|_| ![accepted, applied_id].contains(&Some(id))) {
+        vm.check_known(chosen).await?;
+    }
     let later = history.backups().skip_while(|it| it.id != id);
     if later.into_iter().any(|it| !it.left_out.is_empty()) {
         eprintln!(

@@ -40,6 +40,9 @@ impl Restore {
         let vm = repository.vm(&self.vm)?;
         let history = vm.history().await?;
         let id = self.backup.map_or_else(|| self.by_name(&vm, &history), Ok)?;
+        if let Some(chosen) = history.get(id).filter(|_| self.backup.is_none()) {
+            vm.check_known(chosen).await?;
+        }
         let (manifest, hold) = vm.hold(id, "restore").await?;
         let lacked = [&manifest.left_out[..], &manifest.never_included].concat();
         if self.only.is_empty() && !lacked.is_empty() {

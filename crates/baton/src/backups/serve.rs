@@ -233,8 +233,9 @@ impl Worker<'_> {
             None => (history.not_made_by(&cluster), "To prune them, give the VM its own schedule"),
         };
         let Expiry { mut expired, spared } = vm.expiry_sparing(keep, &others).await?;
-        // Another cluster may have made one meanwhile.
-        expired.retain(|&id| history.get(id).is_some());
+        // One that is new, or could not be read, may be another cluster's too.
+        expired
+            .retain(|&id| history.get(id).is_some_and(|it| it.is_readable() || others.is_empty()));
         let (others, spared): (Vec<_>, Vec<_>) = spared.iter().partition(|it| others.contains(it));
         spared.into_iter().for_each(|&id| tracing::warn!("{}", is_spared(vm, id)));
         if !others.is_empty() {

@@ -45,3 +45,26 @@ fn rot_is_mended_and_a_restore_that_accepts_loss_keeps_the_rest() {
     Client::connect(live).unwrap().trim(lost[0], 4 << 20).unwrap();
     assert_same(live, &attach(&cluster, "b", &["b-disk"])["b-disk"]);
 }
+
+/// L1146. The manifest is a pipe for its first reader, who gets nothing.
+#[test]
+fn a_backup_that_could_not_be_read_for_a_moment_is_not_taken_unseen() {
+    let (cluster, standby, site) = (TestCluster::start(), TestCluster::start(), Site::new(None));
+    cluster.api.vm("db", "h1", &["db", "data"], GIB);
+    site.back_up(&cluster, "");
+    site.run(&standby, "standby follow db --host h1 --once").ok();
+    cluster.api.snapshot("part", &["db"]);
+    let id = site.back_up(&cluster, "--snapshot part");
+    let (manifest, aside) = (site.path(&format!("folder/vms/db/backups/{id}")), site.path("aside"));
+    fs::write(manifest.with_added_extension("made"), "").unwrap();
+    for words in ["standby follow db --host h1 --once", "backup restore db --host h1 --prefix r-"] {
+        fs::rename(&manifest, &aside).unwrap();
+        run(&format!("mkfifo {}", manifest.display())).ok();
+        let (manifest, aside) = (manifest.clone(), aside.clone());
+        thread::spawn(move || {
+            let _pipe = fs::File::create(&manifest).unwrap();
+            fs::rename(aside, manifest).unwrap();
+        });
+        site.run(&standby, words).failed(7, "could not be read for a time");
+    }
+}
