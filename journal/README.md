@@ -143,6 +143,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [When an object counts as absent](absence-in-a-repository.md): one handle on a repository, and a second question.
 - [Parity in backups](parity-in-backups.md), in objects of its own, which 0.3.0 ignores.
 - [What a job vouches for](what-a-job-vouches-for.md): when a scheduled backup counts as on time.
+- [A backup has its VM's detached disks](a-vms-detached-disks.md), since they come and go one at a time.
 - [Who runs backups](backup-schedules.md): workers that alone have the keys; and standbys.
 - [Other hypervisors' images](foreign-images.md): headers are read before qemu-img sees them.
 - [Backups](backups.md): chains of plain qcow2 files, written by stock tools.

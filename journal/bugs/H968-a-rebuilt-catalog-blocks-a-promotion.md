@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -10,18 +10,20 @@ An independent tester.
 
 ## How it showed
 
-A standby's VM had a disk unplugged, and the standby's cluster then rebuilt its catalog. Promotion was refused.
+A standby's VM had a disk unplugged, and the standby's cluster then rebuilt its catalog. Updates and promotion were refused.
 
 ## Cause
 
-After the rebuild, the former disk's volume passes for one that a VM has used (`baton/src/backups/standby.rs`).
+The former disk's volume is detached until the next update deletes it. A rebuild forgets its history, so it passed for one that a VM has used.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+The standby does not need a former disk. If one may have been used, the standby lets go of it with a warning, and goes on.
 
-Tell a standby's former disk from a used one by something that a rebuild keeps.
+## What it cost
 
-## Test
+That volume stays until an operator deletes it.
 
-The case [`rebuild_blocks_a_promotion`](../../crates/baton/tests/cases/rebuild_blocks_a_promotion.sh) is expected to fail.
+## Tests
+
+`a_former_disk_does_not_stop_a_standby_after_a_rebuild`, and the case [`rebuild_blocks_a_promotion`](../../crates/baton/tests/cases/rebuild_blocks_a_promotion.sh).

@@ -209,6 +209,11 @@ pub fn is_filler(name: &str) -> bool {
     is_scaffolding(name) && !is_standbys(name) && !name.starts_with("unfinished-export-")
 }
 
+/// Whether this names the attachment of an export, which only reads its volume.
+pub fn is_exporter(name: &str) -> bool {
+    is_scaffolding(name) && name.starts_with("unfinished-export-")
+}
+
 pub const STANDBY_PREFIX: &str = "standby-";
 
 /// Whether this names a standby's id, or the attachment and the snapshot of one of its updates.

@@ -57,7 +57,7 @@ pub struct BackupJob {
     /// The VM has been detached, and one last backup is due. It needs cluster version 21.
     #[serde(default)]
     pub stopped: bool,
-    /// Those that a stopped VM had. Only the answer to a claim has them.
+    /// The VM's volumes that are detached, and that this backup must have. Only the answer to a claim has them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub volumes: Vec<String>,
     /// Why the last try failed.

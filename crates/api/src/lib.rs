@@ -62,7 +62,7 @@ pub struct Search {
     pub after: Option<String>,
     /// The most items to return: 1 to 1,000, and 100 if left out.
     pub limit: Option<usize>,
-    /// Part of its name, in either case. For a volume, also part of its VM's name, or all of its host's; for a
+    /// Part of its name, in either case. For a volume, also part of its VM's or last VM's name, or all of its host's; for a
     /// snapshot, part of a volume's. A page may then be short or empty, and still have a `next`.
     pub matching: Option<String>,
 }

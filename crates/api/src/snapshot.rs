@@ -14,8 +14,8 @@ pub struct NewSnapshot {
     /// Only with the `creator` that it was made with can an unfinished volume be snapshotted.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub creator: Option<String>,
-    /// The volumes must all be detached instead. They are taken one by one, so the snapshot is of one
-    /// instant only if each still has its `revision` afterwards.
+    /// Any of the volumes may be detached, or only being exported. Those are taken one by one, so the
+    /// snapshot is of one instant only if each still has its `revision` afterwards.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub apart: bool,
 }

@@ -68,7 +68,7 @@ pub struct Volume {
     pub reason: Option<String>,
     pub attachment: Option<String>,
     /// The attachment that it was last detached from, apart from those of imports, exports, restores and
-    /// standbys. It needs cluster version 21, and a rebuild of the catalog forgets it.
+    /// standbys. It needs cluster version 21, and version 22 to outlast a rebuild of the catalog.
     #[serde(default)]
     pub last_vm: Option<String>,
     pub limits: Limits,

@@ -48,7 +48,7 @@ pub use error::Error;
 pub use history::{Doubt, History};
 pub use hold::Hold;
 pub use location::Location;
-pub use manifest::{BackupId, Disk, Manifest, Origin, Summary};
+pub use manifest::{BackupId, Disk, Manifest, Origin, Summary, Unplugged};
 pub use prune::{ABANDON_AFTER, Swept};
 pub use read::{Before, Lost, Verdict};
 pub use repository::{Repository, Vm};

@@ -45,6 +45,9 @@ pub struct Manifest {
     /// A schedule has made it because the VM had stopped. Release 0.4.0 did not record that.
     #[serde(default)]
     pub(crate) is_after_stop: bool,
+    /// The volumes that its VM ran without, and that still belonged to it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unplugged: BTreeMap<String, Unplugged>,
     /// The backup that it was built on.
     #[serde(default)]
     pub(crate) parent: Option<BackupId>,
@@ -57,6 +60,15 @@ pub struct Manifest {
     /// Release 0.3.0 recorded none.
     #[serde(default)]
     pub(crate) descent: Option<Descent>,
+}
+
+/// How long a VM has run without one of its volumes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unplugged {
+    /// The volume's. While that is the same, nothing has attached or reverted it.
+    pub revision: u64,
+    /// The [`Origin::created`] of the first backup that found it so.
+    pub since: String,
 }
 
 /// The part of a manifest that gives a backup its place in the [history](crate::history).

@@ -74,6 +74,7 @@ impl Model {
             left_out: Vec::new(),
             never_included: Vec::new(),
             is_after_stop: false,
+            unplugged: Default::default(),
             evidence: Evidence::default(),
             disks: vec![NewDisk {
                 volume: "disk".into(),

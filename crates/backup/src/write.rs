@@ -39,6 +39,8 @@ pub struct NewBackup {
     pub never_included: Vec<String>,
     /// A schedule makes it because the VM has stopped.
     pub is_after_stop: bool,
+    /// See [`Manifest::unplugged`].
+    pub unplugged: BTreeMap<String, crate::Unplugged>,
     pub evidence: Evidence,
 }
 
@@ -84,6 +86,7 @@ impl Vm {
             left_out,
             never_included,
             is_after_stop,
+            unplugged,
             evidence,
         } = new;
         for identity in disks.iter_mut().flat_map(|it| &mut it.identity) {
@@ -139,6 +142,7 @@ impl Vm {
             left_out,
             never_included,
             is_after_stop,
+            unplugged,
             parent: parent.map(|it| it.id),
             depth: writer.audit.depth(),
             has_namesake: false,

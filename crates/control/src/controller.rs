@@ -404,8 +404,15 @@ impl Controller {
         let doubts = Doubts::new(&catalog, &links, &fleet, &holds);
         let node_problems = NodeProblems::new(&upkeep, &links, &fleet, &versions, &write_offs);
         let gauges = Gauges::new(&fleet, &continuity, &metrics, &hosts, &node_views, &unheld);
-        let schedules =
-            Schedules::new(&catalog, &versions, &deposits, &metrics, &snapshots, &snapshot_exports);
+        let schedules = Schedules::new(
+            &catalog,
+            &versions,
+            &deposits,
+            &metrics,
+            &targets,
+            &snapshots,
+            &snapshot_exports,
+        );
         let status = Status::new(
             &name,
             &catalog,

@@ -88,9 +88,10 @@ impl Deletions {
 
     /// Commits a record that ends something, unless the volume itself has ended.
     pub async fn commit(&self, volume: &Volume, record: Record) -> Result<()> {
-        // A dormant volume is told of these if it is ever served again.
+        // A dormant volume is told of these if it is ever served again. It is no VM's disk any more.
         let can_wait =
-            matches!(record, Record::Withdraw(_) | Record::Release(_) | Record::Unpin(_));
+            matches!(record, Record::Withdraw(_) | Record::Release(_) | Record::Unpin(_))
+                || matches!(&record, Record::Label(label) if matches!(**label, Label::LastVm(_)));
         if can_wait && self.targets.is_dormant(volume).await {
             return Ok(());
         }

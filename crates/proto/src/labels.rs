@@ -31,6 +31,24 @@ pub enum Label {
         snapshot: Option<SnapshotId>,
         era: u64,
     },
+    LastVm(LastVmLabel),
+}
+
+/// The VM that a volume last left.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LastVmLabel {
+    pub name: String,
+    /// The attachment's highest. Disks that leave one by one as their VM stops have the same.
+    pub generation: Generation,
+    /// The VM stopped as this volume left, and the default schedule has yet to back it up.
+    pub is_owed: bool,
+}
+
+impl LastVmLabel {
+    /// Of two labels, the later has the higher rank. So a late record changes nothing.
+    fn rank(&self) -> (Generation, bool) {
+        (self.generation, !self.is_owed)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -146,6 +164,8 @@ pub struct Labels {
     /// The latest era of any [`Label::Used`], and that of each snapshot which has had one.
     used: u64,
     used_snapshots: Vec<(SnapshotId, u64)>,
+    #[serde(default)]
+    last_vm: Since<22, Option<Box<LastVmLabel>>>,
 }
 
 /// A migration whose grant is over. If it were forgotten, a repeat of its calls would begin it anew.
@@ -158,6 +178,10 @@ pub struct EndedMigration {
 impl Labels {
     pub fn ended_migrations(&self) -> &[EndedMigration] {
         &self.ended
+    }
+
+    pub fn last_vm(&self) -> Option<&LastVmLabel> {
+        self.last_vm.0.as_deref()
     }
 
     /// `None` once the generation has been withdrawn or released.
@@ -198,6 +222,9 @@ impl Labels {
                 self.used = era.max(self.used);
                 self.used_snapshots.retain(|it| Some(it.0) != snapshot);
                 self.used_snapshots.extend(snapshot.map(|id| (id, era)));
+            }
+            Label::LastVm(label) if self.last_vm().is_none_or(|it| it.rank() < label.rank()) => {
+                self.last_vm = Since(Some(Box::new(label.clone())));
             }
             _ => return Outcome::Repeated,
         }
@@ -253,9 +280,9 @@ impl Label {
                 are_names(label.connections.iter().flat_map(|it| [&it.name, &it.host]))
             }
             Self::Deleted | Self::Used { .. } => true,
-            Self::Snapshot(SnapshotLabel { name, .. }) | Self::Reader(_, name) => {
-                is_valid_name(name)
-            }
+            Self::Snapshot(SnapshotLabel { name, .. })
+            | Self::LastVm(LastVmLabel { name, .. })
+            | Self::Reader(_, name) => is_valid_name(name),
         }
     }
 }

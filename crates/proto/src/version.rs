@@ -78,6 +78,8 @@ impl Version {
     pub const SECTOR_MASKS: Self = Self(21);
     /// A destination can be asked whether it has a guest.
     pub const VACANT_DESTINATIONS: Self = Self(21);
+    /// A volume's log names the VM that it last left, and says whether that is owed a backup.
+    pub const LAST_VM_LABELS: Self = Self(22);
 }
 
 thread_local! {

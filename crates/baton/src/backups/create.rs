@@ -1,10 +1,11 @@
 //! One backup: the snapshot that it is read from, and the earlier one that tells what has changed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_api::{
-    BackupPlace, Client, Code, Snapshot, SnapshotDisk, SnapshotExport, Standby, StandbyState,
-    Volume, backup_snapshots, is_scaffolding,
+    BackupJob, BackupPlace, Client, Code, Snapshot, SnapshotDisk, SnapshotExport, Standby,
+    StandbyState, backup_snapshots, is_scaffolding,
 };
 use baton_backup::{
     BackupId, Evidence, History, Late, Manifest, NewBackup, NewDisk, Origin, Position, Progress,
@@ -12,7 +13,7 @@ use baton_backup::{
 };
 use baton_net::Trust;
 
-use super::snapshots::Subjects;
+use super::membership::{Members, known_volumes, left_by};
 use super::{Bar, Listed, has_rival, snapshots};
 use crate::backup::turn_at_snapshot;
 use crate::error::Error;
@@ -22,6 +23,9 @@ use crate::tool::{Interruptions, check_serves, open_export, take_turn};
 
 /// How many of the newest backups are tried as the parent.
 const PARENTS_MAX: usize = 16;
+/// How often a snapshot is tried while the VM's disks come and go.
+const TRIES_MAX: usize = 8;
+const FENCE_POLL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Create {
@@ -53,6 +57,8 @@ struct Past {
     /// The newest backup whose snapshot this cluster still has.
     base: Option<(Snapshot, Manifest)>,
     superseded: Vec<Position>,
+    /// Empty for a snapshot that the operator has given.
+    members: Members,
 }
 
 impl Create {
@@ -66,14 +72,18 @@ impl Create {
         api.host(&self.host).await?;
         match &self.snapshot {
             Some(name) => drop(api.snapshot(name).await?),
-            None => drop(self.attached_volumes(api).await?),
+            None => self.check_exists(api).await?,
         }
         let vm = repository.await?.vm(&self.vm)?;
         check_not_following(api, &vm).await?;
         let bar = Bar::new(out, format!("backing up {}", self.vm));
-        let volumes = async { self.all_volumes(api, &vm).await.map(Subjects::Together) };
-        let made = self.back_up(api, &vm, volumes, bar, &mut Interruptions::catch()?).await?;
+        let made = self.back_up(api, &vm, None, bar, &mut Interruptions::catch()?).await?;
         has_rival(&made).into_iter().for_each(|warning| eprintln!("warning: {warning}"));
+        if self.snapshot.is_none() {
+            for volume in made.left_out.iter().chain(&made.never_included) {
+                eprintln!("warning: the backup lacks {volume}, which could not be snapshotted");
+            }
+        }
         out.one(Listed::new(&vm, made))
     }
 
@@ -81,7 +91,7 @@ impl Create {
         &self,
         api: &Client,
         vm: &Vm,
-        volumes: impl Future<Output = Result<Subjects, Error>>,
+        job: Option<&BackupJob>,
         progress: Arc<dyn Progress>,
         interruptions: &mut Interruptions,
     ) -> Result<Manifest, Error> {
@@ -89,7 +99,7 @@ impl Create {
         // Two at once would take each other's snapshot for a leftover, and so one would fail.
         let waiting = || progress.waits("for another backup of this VM");
         let _turn = interruptions.cut_short(take_turn(&names[0], waiting)).await?;
-        let past = interruptions.cut_short(self.past(api, vm)).await?;
+        let mut past = interruptions.cut_short(self.past(api, vm)).await?;
         if let Some(name) = &self.snapshot {
             let waiting = || progress.waits("for another backup of this snapshot");
             let turn = turn_at_snapshot(api, name, &self.host, waiting);
@@ -97,9 +107,7 @@ impl Create {
             return self.copy(api, vm, &snapshot, past, progress, interruptions).await;
         }
 
-        let volumes = interruptions.cut_short(volumes).await?;
-        let (snapshot, earlier) =
-            snapshots::take(api, &names, past.base.as_ref().map(|it| &it.0), &volumes).await?;
+        let (snapshot, earlier) = take(api, vm, job, &names, &mut past, interruptions).await?;
         let made = self.copy(api, vm, &snapshot, past, progress, interruptions).await;
         snapshots::tidy(api, if made.is_ok() { earlier } else { vec![snapshot] }).await;
         made
@@ -112,34 +120,18 @@ impl Create {
             superseded.push(vm.manifest(id).await?.summary().position());
             superseded.extend(history.superseded_with(id));
         }
-        Ok(Past { base: find_base(api, vm, &history).await?, history, superseded })
+        let base = find_base(api, vm, &history).await?;
+        Ok(Past { base, history, superseded, members: Members::default() })
     }
 
-    /// `None` if only a volume has the name.
-    async fn attached_volumes(&self, api: &Client) -> Result<Option<Vec<String>>, Error> {
+    /// Fails unless an attachment or a volume has the name.
+    async fn check_exists(&self, api: &Client) -> Result<(), Error> {
         match api.attachment(&self.vm).await {
             Err(error) if error.code() == Some(Code::NotFound) => {
-                Ok(if_found(api.volume(&self.vm).await)?.map(|_| None).ok_or(error)?)
+                Ok(if_found(api.volume(&self.vm).await)?.map(drop).ok_or(error)?)
             }
-            attachment => Ok(Some(attachment?.volumes)),
+            attachment => Ok(attachment.map(drop)?),
         }
-    }
-
-    /// A volume that only has the name of a stopped VM must not pass for all of it.
-    async fn all_volumes(&self, api: &Client, vm: &Vm) -> Result<Vec<String>, Error> {
-        if let Some(volumes) = self.attached_volumes(api).await? {
-            return Ok(volumes);
-        }
-        let name = &self.vm;
-        for other in known_volumes(&vm.history().await?).iter().filter(|it| *it != name) {
-            if if_found(api.volume(other).await)?.is_some() {
-                return Err(Error::Conflict(format!(
-                    "{name} is not attached, and the volume {name} is not all of it: a backup of it \
-                     has {other}. Attach it first, or give --snapshot to back up just that"
-                )));
-            }
-        }
-        Ok(vec![name.clone()])
     }
 
     /// The VM's volumes that the snapshot lacks: those that its backups have had, and the others.
@@ -148,12 +140,12 @@ impl Create {
         api: &Client,
         history: &History,
         snapshot: &Snapshot,
+        members: &Members,
     ) -> Result<(Vec<String>, Vec<String>), Error> {
-        if self.snapshot.is_none() {
-            return Ok(Default::default());
-        }
         let (known, mut volumes) = (known_volumes(history), Vec::new());
-        if let Some(attachment) = if_found(api.attachment(&self.vm).await)? {
+        if self.snapshot.is_none() {
+            volumes.clone_from(&members.lacked);
+        } else if let Some(attachment) = if_found(api.attachment(&self.vm).await)? {
             volumes = attachment.volumes;
         } else {
             for name in &known {
@@ -162,6 +154,8 @@ impl Create {
                     found.is_some_and(|it| it.attachment.as_deref().is_none_or(is_scaffolding));
                 volumes.extend(is_free.then(|| name.clone()));
             }
+            volumes
+                .extend(left_by(api, &self.vm).await?.into_iter().filter(|it| !known.contains(it)));
         }
         volumes.retain(|name| !snapshot.volumes.contains(name));
         Ok(volumes.into_iter().partition(|name| known.contains(name)))
@@ -193,7 +187,7 @@ impl Create {
         api: &Client,
         vm: &Vm,
         snapshot: &Snapshot,
-        Past { history, base, superseded }: Past,
+        Past { history, base, superseded, members }: Past,
         progress: Arc<dyn Progress>,
         interruptions: &mut Interruptions,
     ) -> Result<Manifest, Error> {
@@ -225,7 +219,7 @@ impl Create {
                 parent.filter(|_| since.is_some()),
                 disks(snapshot, &export, base.as_ref(), &cluster)?,
             );
-            let (left_out, never_included) = self.lacked(api, &history, snapshot).await?;
+            let (left_out, never_included) = self.lacked(api, &history, snapshot, &members).await?;
             // A VM may be given a disk of another, so only its first one speaks for it.
             let label = snapshot.disks[0].follows.as_ref();
             let restored_after = label.and_then(|it| Position::of_volume(it, vm.name()));
@@ -244,6 +238,7 @@ impl Create {
                 left_out,
                 never_included,
                 is_after_stop: self.is_after_stop,
+                unplugged: members.unplugged(&snapshot.created),
                 evidence,
             };
             Ok(vm.back_up(new, progress).await?)
@@ -258,6 +253,39 @@ impl Create {
         }
         made
     }
+}
+
+/// Snapshots the VM's volumes, and notes in `past` which those are. Also returns the earlier snapshots.
+async fn take(
+    api: &Client,
+    vm: &Vm,
+    job: Option<&BackupJob>,
+    names: &[String],
+    Past { history, base, members, .. }: &mut Past,
+    interruptions: &mut Interruptions,
+) -> Result<(Snapshot, Vec<Snapshot>), Error> {
+    let base = base.as_ref().map(|it| &it.0);
+    *members = interruptions.cut_short(Members::of(api, vm, history, job)).await?;
+    for _ in 1..TRIES_MAX {
+        let taken = match members.is_fencing {
+            true => Ok(interruptions.pause(FENCE_POLL).await?),
+            false => match snapshots::take(api, names, base, members).await {
+                Ok(taken) => return Ok(taken),
+                Err(error) if error.is_unanswered() => return Err(error),
+                Err(error) => Err(error),
+            },
+        };
+        let now = interruptions.cut_short(Members::of(api, vm, history, job)).await?;
+        *members = match taken {
+            Err(error) if now == *members => {
+                let is_too_old = matches!(&error, Error::Api(it)
+                    if matches!(it.code(), Some(Code::Attached | Code::Malformed)));
+                now.without_detached().filter(|_| is_too_old).ok_or(error)?
+            }
+            _ => now,
+        };
+    }
+    snapshots::take(api, names, base, members).await
 }
 
 /// A standby's copy may be behind the VM, and must not pass for its newest backup.
@@ -280,7 +308,7 @@ pub async fn cluster_id(api: &Client) -> Result<String, Error> {
 }
 
 /// Every cluster numbers its volumes from 1.
-fn identity(cluster: &str, volume_id: Option<u64>) -> Option<String> {
+pub fn identity(cluster: &str, volume_id: Option<u64>) -> Option<String> {
     volume_id.map(|id| format!("{cluster:.16}-{id}"))
 }
 
@@ -346,38 +374,6 @@ async fn find_base(
 async fn snapshot_of(api: &Client, backup: &Summary) -> Result<Option<Snapshot>, Error> {
     let snapshot = if_found(api.snapshot(&backup.origin.snapshot).await)?;
     Ok(snapshot.filter(|it| Origin::from(it) == backup.origin))
-}
-
-/// A stopped VM's disks, in the order of its last backup. It may have given them up one at a time, so
-/// `last_seen` may lack some.
-pub async fn stopped_disks(api: &Client, vm: &Vm, last_seen: &[String]) -> Result<Subjects, Error> {
-    let mut names = known_volumes(&vm.history().await?);
-    if !names.iter().any(|it| last_seen.contains(it)) {
-        names.clear();
-    }
-    names.extend(Vec::from_iter(last_seen.iter().filter(|it| !names.contains(it)).cloned()));
-    let mut volumes = Vec::new();
-    for name in names {
-        let is_its_own = |it: &Volume| match &it.last_vm {
-            Some(last) => last == vm.name(),
-            // It left before version 21, or is a new volume of that name.
-            None => last_seen.contains(&name),
-        };
-        let found = if_found(api.volume(&name).await)?;
-        match found.filter(|it| it.attachment.is_none() && is_its_own(it)) {
-            None if last_seen.contains(&name) => {
-                return Err(Error::Conflict(format!("{name} is no longer {}'s", vm.name())));
-            }
-            volume => volumes.extend(volume),
-        }
-    }
-    Ok(Subjects::Detached(volumes))
-}
-
-/// Those that the VM had at its last backup.
-fn known_volumes(history: &History) -> Vec<String> {
-    let last = history.backups().rfind(|it| it.is_readable());
-    last.into_iter().flat_map(|it| it.volumes().chain(&it.left_out)).cloned().collect()
 }
 
 /// Closes its exports too.

@@ -3,6 +3,7 @@
 mod choice;
 mod create;
 mod leftovers;
+mod membership;
 mod restore;
 mod schedule;
 mod serve;

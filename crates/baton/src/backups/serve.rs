@@ -7,14 +7,13 @@ use std::num::NonZero;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use baton_api::{BACKUP_CLAIM_S, BackupJob, BackupReport, BackupSchedule, Client, Code};
+use baton_api::{BACKUP_CLAIM_S, BackupJob, BackupReport, BackupSchedule, Client};
 use baton_backup::Error::{Denied, NoRoom, Storage};
 use baton_backup::{ABANDON_AFTER, BackupId, Expiry, Manifest, Progress, Repository, Vm};
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
-use super::create::{Create, cluster_id, stopped_disks};
-use super::snapshots::Subjects;
+use super::create::{Create, cluster_id};
 use super::{avoided, delete, has_rival, is_spared};
 use crate::error::Error;
 use crate::image::unique;
@@ -196,22 +195,17 @@ impl Worker<'_> {
             new_repository: false,
             is_after_stop: job.stopped,
         };
-        // A volume that only has the name of a VM that is gone must not pass for all of it.
-        let volumes = async {
-            match self.api.attachment(&job.attachment).await {
-                Err(error) if error.code() == Some(Code::NotFound) && job.stopped => {
-                    stopped_disks(self.api, vm, &job.volumes).await
-                }
-                attachment => Ok(Subjects::Together(attachment?.volumes)),
-            }
-        };
-        let backup = create.back_up(self.api, vm, volumes, damage.clone(), interruptions).await;
+        let backup = create.back_up(self.api, vm, Some(job), damage.clone(), interruptions).await;
         // Each kind of bucket has its own way to say that it is full.
         if let Err(Error::Backup(NoRoom(_) | Denied(_) | Storage(_))) = backup {
             interruptions.cut_short(self.prune(job, vm)).await?;
         }
         let backup = backup?;
         has_rival(&backup).into_iter().for_each(|warning| drop(damage.0.set(warning)));
+        let lacked = [&backup.left_out[..], &backup.never_included].concat().join(", ");
+        if !lacked.is_empty() {
+            damage.0.get_or_init(|| format!("it lacks {lacked}, which could not be snapshotted"));
+        }
         let Manifest { id, read_bytes, sent_bytes, .. } = backup;
         tracing::info!(vm = vm.name(), %id, read_bytes, sent_bytes, "backed up");
         *made = true;

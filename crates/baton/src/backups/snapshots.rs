@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use baton_api::{
-    BackupJob, BackupPlace, Client, Meant, NewSnapshot, Snapshot, Volume, backup_snapshots,
-};
+use baton_api::{BackupJob, BackupPlace, Client, Meant, NewSnapshot, Snapshot, backup_snapshots};
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::timeout;
 
 use super::create::discard;
+use super::membership::Members;
 use crate::error::Error;
 use crate::remote::if_found;
 
@@ -18,33 +17,17 @@ const DELETION_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a call that is unlikely to do anything.
 const BRIEFLY: Duration = Duration::from_secs(1);
 
-/// The volumes to snapshot.
-pub enum Subjects {
-    /// One, or several of one attachment.
-    Together(Vec<String>),
-    /// They are of one instant so long as none is attached or reverted meanwhile.
-    Detached(Vec<Volume>),
-}
-
-impl Subjects {
-    async fn take(&self, api: &Client, name: &str) -> Result<Snapshot, Error> {
-        let volumes = match self {
-            Self::Together(names) => return Ok(api.take_snapshot(name, names).await?),
-            Self::Detached(volumes) => volumes,
-        };
-        let names = volumes.iter().map(|it| it.name.clone()).collect();
-        let new = NewSnapshot { name: name.into(), volumes: names, creator: None, apart: true };
-        let snapshot = api.take(&new).await?;
-        for volume in volumes {
-            if if_found(api.volume(&volume.name).await)?.map(|it| it.meant())
-                != Some(volume.meant())
-            {
-                discard(api, Some(snapshot)).await?;
-                return Err(Error::Conflict(format!("{} has changed meanwhile", volume.name)));
-            }
+async fn take_of(api: &Client, name: &str, members: &Members) -> Result<Snapshot, Error> {
+    let (volumes, apart) = (members.names.clone(), !members.detached.is_empty());
+    let snapshot =
+        api.take(&NewSnapshot { name: name.into(), volumes, creator: None, apart }).await?;
+    for (volume, &revision) in &members.detached {
+        if if_found(api.volume(volume).await)?.is_none_or(|it| it.revision != revision) {
+            discard(api, Some(snapshot)).await?;
+            return Err(Error::Conflict(format!("{volume} has changed meanwhile")));
         }
-        Ok(snapshot)
     }
+    Ok(snapshot)
 }
 
 /// Takes one whose instant is later than this call. Returns it, and the earlier ones that are left.
@@ -52,7 +35,7 @@ pub async fn take(
     api: &Client,
     names: &[String],
     base: Option<&Snapshot>,
-    volumes: &Subjects,
+    volumes: &Members,
 ) -> Result<(Snapshot, Vec<Snapshot>), Error> {
     let found = try_join_all(names.iter().map(async |it| if_found(api.snapshot(it).await))).await?;
     let mut earlier = Vec::from_iter(found.into_iter().flatten());
@@ -73,7 +56,7 @@ pub async fn take(
         }
     };
     earlier.retain(|it| it.name != *name);
-    Ok((volumes.take(api, name).await?, earlier))
+    Ok((take_of(api, name, volumes).await?, earlier))
 }
 
 /// No call shows a snapshot that a controller has left half taken, but taking one of that name would
@@ -82,14 +65,14 @@ async fn free(
     api: &Client,
     name: &str,
     mut found: Option<Snapshot>,
-    volumes: &Subjects,
+    volumes: &Members,
 ) -> Result<(), Error> {
     // No snapshot has this id, so a late copy of the call can't delete the one that is taken next.
     let probe = api.meaning(Meant::id(0));
     if found.is_none() && !matches!(timeout(BRIEFLY, probe.delete_snapshot(name)).await, Ok(Ok(())))
     {
         // One is half taken. Or the catalog is rebuilt, and confirms no absence while a volume is in doubt.
-        found = Some(volumes.take(api, name).await?);
+        found = Some(take_of(api, name, volumes).await?);
     }
     discard(api, found).await
 }

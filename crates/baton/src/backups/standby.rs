@@ -13,11 +13,11 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use baton_api::{
-    Change, Client, Code, Standby, StandbyState, StandbyUpdate, Volume, VolumeChange,
+    Change, Client, Code, Origin, Standby, StandbyState, StandbyUpdate, Volume, VolumeChange,
     is_scaffolding, is_standbys, last_writer,
 };
 use baton_backup::{BackupId, Before, Disk, Manifest, Repository, Vm, ZerosLast};
-use baton_proto::{Since, Version};
+use baton_proto::{Since, Version, with_suffix};
 use futures_util::future::try_join_all;
 use jiff::{SignedDuration, Timestamp};
 use serde::Serialize;
@@ -298,7 +298,7 @@ impl<'a> Turn<'a> {
         let unfinished = self.record.applying.replace(update);
         self.save().await?;
         self.discard(unfinished).await?;
-        self.settle().await?;
+        self.settle(|_| false).await?;
 
         let mut held = Vec::new();
         for disk in &manifest.disks {
@@ -410,13 +410,22 @@ impl<'a> Turn<'a> {
         if self.record.state != StandbyState::Promoted {
             self.check_unused().await?;
             self.record_strays().await?;
+            let was_following = self.record.state == StandbyState::Following;
             self.record.state = StandbyState::Promoting;
             let unfinished = self.record.applying.take();
+            let was_idle = was_following && unfinished.is_none();
+            let undone = unfinished.as_ref().map(|it| it.volumes.clone()).unwrap_or_default();
+            // An update gives a volume its `follows` once it is filled, and never writes to a former disk.
+            let is_former_disk =
+                |it: &Volume| was_idle || it.follows.is_some() && !undone.contains(&it.name);
             self.save().await?;
             self.discard(unfinished).await?;
-            self.settle().await?;
+            let former = self.settle(is_former_disk).await?;
             self.record.state = StandbyState::Promoted;
             self.save().await?;
+            for volume in &former {
+                keep_former_disk(self.api, &self.record.name, volume).await;
+            }
         }
         self.discard(self.record.applied.clone()).await?;
         if let Err(error) = sweep(self.api, Some(&self.record.name)).await {
@@ -437,7 +446,7 @@ impl<'a> Turn<'a> {
             (self.record.applying, self.record.applied) = (None, None);
             self.save().await?;
             sweep(self.api, Some(&self.record.name)).await?;
-            self.settle().await?;
+            self.settle(|_| false).await?;
         } else {
             // The volumes stay, so those that are still there must be whole.
             for name in Vec::from_iter(self.record.volumes.keys().cloned()) {
@@ -483,11 +492,25 @@ impl<'a> Turn<'a> {
             if let Some(volume) = if_found(self.api.volume(&name).await)?.filter(|it| it.id == id)
                 && self.may_be_used(&volume).await?
             {
+                if self.is_former_disk(&name) {
+                    eprintln!(
+                        "warning: {name} may have been in use, so it is the standby's no more"
+                    );
+                    self.record.volumes.remove(&name);
+                    self.save().await?;
+                    continue;
+                }
                 // That counts only if the record is still the latest.
                 return self.save().await.map(|()| Some(name));
             }
         }
         Ok(None)
+    }
+
+    /// Whether the VM no longer has that volume, so that the standby does not need it.
+    fn is_former_disk(&self, name: &String) -> bool {
+        let Standby { applied, applying, .. } = &self.record;
+        applied.is_some() && applied.iter().chain(applying).all(|it| !it.volumes.contains(name))
     }
 
     async fn may_be_used(&self, volume: &Volume) -> Result<bool, Error> {
@@ -528,8 +551,10 @@ impl<'a> Turn<'a> {
         Ok(unchanged)
     }
 
-    /// Leaves the volumes of the last whole backup, detached and as of that backup, and no others.
-    async fn settle(&mut self) -> Result<(), Error> {
+    /// Leaves the volumes of the last whole backup, detached and as of that backup. Deletes the others,
+    /// or else returns them. Either way they leave the record.
+    async fn settle(&mut self, is_kept: impl Fn(&Volume) -> bool) -> Result<Vec<Volume>, Error> {
+        let mut kept = Vec::new();
         let (api, names) = (self.api, Vec::from_iter(self.record.volumes.keys().cloned()));
         let (applied, unchanged) = (self.record.applied.clone(), self.detach().await?);
         for name in names.iter().filter(|name| !unchanged.contains(name)) {
@@ -547,14 +572,16 @@ impl<'a> Turn<'a> {
                     )));
                 }
                 (volume, None) => {
-                    if let Some(volume) = volume {
-                        api.meaning(volume.meant()).delete_volume(name).await?;
+                    match volume {
+                        Some(volume) if is_kept(&volume) => kept.push(volume),
+                        Some(volume) => api.meaning(volume.meant()).delete_volume(name).await?,
+                        None => {}
                     }
                     self.record.volumes.remove(name);
                 }
             }
         }
-        Ok(())
+        Ok(kept)
     }
 
     /// The standby's own volume of that name, as it was at a moment within this turn.
@@ -580,6 +607,28 @@ impl<'a> Turn<'a> {
         let Some(update) = update else { return Ok(()) };
         discard(self.api, if_found(self.api.snapshot(&update.name).await)?).await
     }
+}
+
+/// A disk that the last backup lacks is older than the others, so it should not have its name. Its
+/// data may be all that is left of it, so it stays even if it can't be given another.
+async fn keep_former_disk(api: &Client, vm: &str, volume: &Volume) {
+    let Volume { name, id, .. } = volume;
+    let new_name = with_suffix(name, &format!(".former-{id}"));
+    let rename = async {
+        let snapshot = api.take_snapshot(&new_name, std::slice::from_ref(name)).await?;
+        let origin = Origin { snapshot: new_name.clone(), volume: name.clone() };
+        let cloned = api.clone_volume(&new_name, origin, None).await;
+        discard(api, Some(snapshot)).await?;
+        cloned?;
+        Ok::<_, Error>(api.meaning(volume.meant()).delete_volume(name).await?)
+    };
+    let kept = match rename.await {
+        Ok(()) => format!("as {new_name}"),
+        Err(error) => format!("under that name, since it could not be renamed ({error})"),
+    };
+    eprintln!(
+        "warning: {vm}'s last backup lacks {name}. Its last copy is older, and is kept {kept}"
+    );
 }
 
 /// An operator's command begins again if a follower has changed the record since it was read.

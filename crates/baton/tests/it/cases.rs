@@ -68,7 +68,7 @@ cases! {
     #[ignore = "a heavy load"] finish_gives_up_under_load { known_bug!("H965" fails with "finish got"); }
     #[ignore = "slow"] export_outlives_detach { known_bug!("H966" fails with "the export stayed open"); }
     #[ignore = "needs Kubernetes"] killed_plug_in_spoils_claim { known_bug!("H967" fails with "can't be mounted any more"); }
-    #[ignore = "it waits for set times"] rebuild_blocks_a_promotion { known_bug!("H968" fails with "the promotion is refused"); }
+    #[ignore = "it waits for set times"] rebuild_blocks_a_promotion {}
     #[ignore = "slow"] rebuild_refused_after_fewer_cores { known_bug!("H969" fails with "to expel a sound node"); }
     #[ignore = "slow"] clones_hold_up_a_write_off { known_bug!("H970" fails with "the node stayed down"); }
     #[ignore = "it waits for set times"] rollback_fails_an_import { known_bug!("H971" fails with "failed and deleted its volume"); }

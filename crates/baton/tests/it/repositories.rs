@@ -1,5 +1,6 @@
 //! `baton backup` and `baton standby`, with a folder and with a real S3 server.
 
+mod coming_and_going;
 mod faults;
 mod pruning;
 mod rot;

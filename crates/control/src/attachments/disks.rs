@@ -22,7 +22,7 @@ use tokio::time::timeout;
 
 use crate::attachments::exports::{Exports, generations, grant, volumes_of};
 use crate::backups::guard::StandbyGuard;
-use crate::backups::schedules;
+use crate::backups::{schedules, stopped};
 use crate::catalog::rows::{
     Attachment, Connection, Disk, DiskStage, Exported, Happening, Volume, Work, event,
 };
@@ -362,7 +362,7 @@ impl Disks {
         };
         let releases: Vec<_> = leaving
             .iter()
-            .map(|(volume, disk)| self.fence(volume, disk.generation, may_go_aside))
+            .map(|(volume, disk)| self.fence(attachment, volume, disk.generation, may_go_aside))
             .collect();
         let unexports: Vec<_> = over.iter().map(|&grant| self.hosts.unexport(grant)).collect();
         let fenced = tokio::join!(try_join_all(releases), join_all(unexports)).0?;
@@ -405,11 +405,21 @@ impl Disks {
     /// Says whether the fence is committed, which it must be unless the caller can go on without it.
     async fn fence(
         &self,
+        attachment: &Attachment,
         volume: &Volume,
         generation: Generation,
         can_go_on: bool,
     ) -> Result<bool> {
-        let fence = self.deletions.end_grant(volume, generation);
+        let fence = async {
+            // It comes first, since the release takes the VM's name out of the log.
+            if self.versions.in_force() >= Version::LAST_VM_LABELS
+                && let Some(label) =
+                    stopped::label_at_leaving(&self.catalog, attachment, volume).await?
+            {
+                self.deletions.commit(volume, Record::Label(Box::new(label))).await?;
+            }
+            self.deletions.end_grant(volume, generation).await
+        };
         match can_go_on {
             true => Ok(timeout(FENCE_PATIENCE, fence).await == Ok(Ok(()))),
             false => fence.await.map(|()| true),

@@ -24,14 +24,14 @@ pub struct Job {
     /// Its own, or the default.
     pub schedule: BackupSchedule,
     /// Without `last_ms`: since when it has needed a backup. If it is later than that: when the VM
-    /// was attached again.
+    /// was attached again, or just after it if the VM has lost a volume since.
     since_ms: u64,
     /// When the last good backup began.
     last_ms: Option<u64>,
     claim: Option<Claim>,
     /// When the last try failed, and why.
     failure: Option<(u64, String)>,
-    /// The VM's, as last seen. A row of version 19 has none.
+    /// The VM's, as last seen. Without `last_ms`, also those that have left it. A row of version 19 has none.
     #[serde(default)]
     volumes: Since<20, BTreeSet<VolumeId>>,
     /// When the default schedule let go of the VM, for being detached.
@@ -54,7 +54,7 @@ enum Stop {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Claim {
     worker: String,
-    /// Zero if the VM has gained a volume since, which this backup may lack.
+    /// Zero if the VM has gained or lost a volume since, whose writes this backup may lack.
     began_ms: u64,
     renewed_ms: u64,
 }
@@ -91,13 +91,28 @@ impl Job {
         &self.volumes.0
     }
 
-    /// A backup that lacks one of these no longer counts, but the VM is overdue no later for that.
-    pub fn set_volumes(&mut self, volumes: BTreeSet<VolumeId>) {
-        if !self.volumes.0.is_empty() && !volumes.is_subset(&self.volumes.0) {
-            self.since_ms = self.last_ms.take().unwrap_or(self.since_ms);
+    /// Any change makes a backup due, and one that is under way does not count. After a gain the last
+    /// one no longer counts either, but the VM is overdue no later for that.
+    pub fn set_volumes(&mut self, mut volumes: BTreeSet<VolumeId>) {
+        let old = &self.volumes.0;
+        // A worker learns of a volume that has left from the last backup, and until then from here.
+        if self.last_ms.is_none() && !volumes.is_disjoint(old) {
+            volumes.extend(old.iter().rev().take(api::DISKS_MAX));
+        }
+        if !old.is_empty() && volumes != *old {
+            self.since_ms = match volumes.is_subset(old) {
+                true => self.last_ms.map_or(self.since_ms, |last| self.since_ms.max(last + 1)),
+                false => self.last_ms.take().unwrap_or(self.since_ms),
+            };
             self.claim.iter_mut().for_each(|claim| claim.began_ms = 0);
+            self.failure = None;
         }
         self.volumes.0 = volumes;
+    }
+
+    /// For a volume that has left the VM, and has been deleted or given to another.
+    pub fn forget_volume(&mut self, id: VolumeId) {
+        self.volumes.0.remove(&id);
     }
 
     /// Only its volumes tell a VM that comes back from a new one of that name.
@@ -212,6 +227,8 @@ impl Job {
             }
         }
         let error = report.error.as_deref().or((!report.made).then_some("its worker gave it up"));
+        // A try may have failed because the VM's disks came or went, and must not delay the next.
+        let error = error.filter(|_| claim.began_ms > 0 && self.stop.0 != Some(Stop::Owed));
         // A bucket has a say in it, and terminals show it.
         let error = error.map(|error| error.replace(char::is_control, " "));
         self.failure = error.map(|error| (now_ms, error.chars().take(TEXT_CHARS_MAX).collect()));

@@ -7,6 +7,7 @@ pub mod guard;
 pub mod job;
 pub mod schedules;
 pub mod standbys;
+pub mod stopped;
 pub mod v19;
 
 use std::time::{Duration, Instant};

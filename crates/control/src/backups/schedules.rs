@@ -15,12 +15,13 @@ use tokio::time::timeout;
 
 use super::deposits::Deposits;
 use super::job::Job;
+use super::stopped::{self, detached_volumes, is_set_aside};
 use super::{PAUSE_MAX, check_repository, pause_after, v19};
-use crate::catalog::rows::{Attachment, DiskStage, Snapshot, Volume, is_nameless, now_ms};
+use crate::catalog::rows::{Attachment, DiskStage, Snapshot, now_ms};
 use crate::catalog::{Catalog, Row, Transaction};
 use crate::failure::{Failure, Result, check_name, known};
 use crate::intent::{Caller, Intent, draw_id};
-use crate::members::Versions;
+use crate::members::{Targets, Versions};
 use crate::metrics::Metrics;
 use crate::part::part;
 use crate::problems::{LISTED_MAX, list, warning};
@@ -39,6 +40,7 @@ part! {
         versions: Arc<Versions>,
         deposits: Arc<Deposits>,
         metrics: Arc<Metrics>,
+        targets: Arc<Targets>,
         snapshots: Arc<Snapshots>,
         snapshot_exports: Arc<SnapshotExports>,
     }
@@ -153,27 +155,23 @@ impl Schedules {
 
     pub async fn claim(&self, vm: &str, worker: &str) -> Result<BackupJob> {
         check_name(worker)?;
-        let (job, is_granted) = self.change(vm, |job| job.claim(worker, now_ms())).await?;
-        if !is_granted {
+        let row: Job = self.catalog.known("backup-job", vm).await?;
+        let volumes = Vec::from_iter(detached_volumes(&self.catalog, &row).await?.into_values());
+        // A stopped VM's disks can be snapshotted only once each is fenced.
+        let is_ready = !(row.is_stopped() && volumes.iter().any(is_set_aside));
+        let (job, is_granted) =
+            self.change(vm, |job| is_ready && job.claim(worker, now_ms())).await?;
+        let row: Job = self.catalog.known("backup-job", vm).await?;
+        let volumes = detached_volumes(&self.catalog, &row).await?;
+        if !is_granted || job.stopped && volumes.len() < row.volumes().len().max(1) {
             return Err(Failure::BackupNotDue(vm.to_owned()));
         }
-        if !job.stopped {
-            return Ok(job);
-        }
-        let volumes = self.free_volumes(&self.catalog.known("backup-job", vm).await?).await?;
-        Ok(BackupJob { volumes: volumes.ok_or(Failure::BackupNotDue(vm.to_owned()))?, ..job })
+        Ok(BackupJob { volumes: volumes.into_values().map(|it| it.name).collect(), ..job })
     }
 
-    /// The names of a detached VM's volumes. `None` once any is deleted, or is or has since been another's: the VM is gone.
-    async fn free_volumes(&self, job: &Job) -> Result<Option<Vec<String>>> {
-        let rows = Vec::from_iter(job.volumes().iter().map(|&id| self.catalog.volume(id)));
-        let is_free = |it: &Volume| {
-            it.attachment.as_deref().is_none_or(baton_api::is_scaffolding)
-                && it.last_vm.0.as_ref().is_none_or(|vm| *vm == job.attachment)
-                && !(is_nameless(&it.name) || it.is_replaced())
-        };
-        let names = try_join_all(rows).await?.into_iter().map(|it| Some(it.filter(is_free)?.name));
-        Ok(names.collect::<Option<Vec<_>>>().filter(|it| !it.is_empty()))
+    /// Whether a detached VM still has its volumes. It is gone once any is deleted, or has been another's.
+    async fn is_whole(&self, job: &Job) -> Result<bool> {
+        Ok(detached_volumes(&self.catalog, job).await?.len() == job.volumes().len().max(1))
     }
 
     pub async fn report(&self, vm: &str, report: &BackupReport) -> Result<BackupJob> {
@@ -256,7 +254,7 @@ impl Schedules {
 
     /// Gives each VM that a schedule covers a job, and lets a detached VM's rest.
     async fn survey(&self) -> Result<()> {
-        let forgotten = v19::problems(&self.catalog).await?;
+        let mut forgotten = v19::problems(&self.catalog).await?;
         let schedules = by_key(self.catalog.all::<BackupSchedule>("").await?);
         let mut jobs = by_key(self.catalog.all::<Job>("").await?);
         let attachments = match schedules.is_empty() {
@@ -275,6 +273,11 @@ impl Schedules {
         let named = schedules.values().filter_map(|it| it.attachment.as_ref());
         let vms = BTreeSet::from_iter(named.chain(attachments.keys()).chain(jobs.keys()));
         let stale = Vec::from_iter(vms.into_iter().filter(is_stale).cloned());
+        let is_covered = |vm: &str| {
+            jobs.contains_key(vm) || attachments.contains_key(vm) || schedules.contains_key(vm)
+        };
+        let default = schedules.get(key(None));
+        forgotten.extend(stopped::forgotten(&self.catalog, default, is_covered).await?);
         jobs.retain(|_, job| !job.is_resting());
         {
             let mut seen = self.seen.lock();
@@ -311,9 +314,7 @@ impl Schedules {
         let (version, mut left) = (self.versions.in_force(), None);
         let life = match old.as_ref().filter(|job| !job.is_resting()) {
             _ if is_attached => Life::Attached,
-            Some(job)
-                if version >= Version::LAST_BACKUPS && self.free_volumes(job).await?.is_some() =>
-            {
+            Some(job) if version >= Version::LAST_BACKUPS && self.is_whole(job).await? => {
                 Life::Stopped
             }
             _ => Life::Gone,
@@ -322,6 +323,7 @@ impl Schedules {
         if new == old && life == Life::Stopped {
             return Ok(());
         }
+        let mut settled = BTreeMap::new();
         // One that rests has let go of its snapshots, and any later ones are not its own.
         if let Some(old) = old.as_ref().filter(|job| !job.is_resting())
             && new.as_ref().is_none_or(|new| {
@@ -337,9 +339,15 @@ impl Schedules {
                 left = Some((snapshots, Instant::now()));
             }
             transaction.delete(old);
+            if version >= Version::LAST_VM_LABELS && life != Life::Attached {
+                settled = detached_volumes(&self.catalog, old).await?;
+            }
         }
         if let Some(job) = &mut new {
             self.follow_volumes(job).await?;
+            if life == Life::Attached && old.as_ref() == Some(job) {
+                return Ok(());
+            }
             transaction.put(&*job);
         }
         transaction.commit().await?;
@@ -348,6 +356,7 @@ impl Schedules {
             Some(job) => self.seen.lock().jobs.insert(vm.to_owned(), job),
             None => self.seen.lock().jobs.remove(vm),
         };
+        stopped::owe_nothing(&self.targets, vm, &settled).await;
         Ok(())
     }
 
@@ -363,7 +372,13 @@ impl Schedules {
         }
         let attachment = self.catalog.get::<Attachment>(&job.attachment).await?;
         if let Some(volumes) = attachment.as_ref().and_then(volumes_of) {
-            job.set_volumes(volumes);
+            job.set_volumes(volumes.clone());
+            for id in job.volumes() - &volumes {
+                let found = self.catalog.volume(id).await?;
+                if !found.is_some_and(|it| stopped::belongs_to(&it, &job.attachment)) {
+                    job.forget_volume(id);
+                }
+            }
         }
         Ok(())
     }
@@ -485,7 +500,7 @@ fn wanted(
 }
 
 /// Release 0.2.0's command line refuses a schedule that has an id, and a job has no use for it.
-fn without_id(schedule: BackupSchedule) -> BackupSchedule {
+pub fn without_id(schedule: BackupSchedule) -> BackupSchedule {
     BackupSchedule { id: Since(None), ..schedule }
 }
 
@@ -509,7 +524,34 @@ mod tests {
     use serde_json::{from_value, json};
 
     use super::*;
+    use crate::catalog::rows::Volume;
     use crate::rig::Rig;
+
+    /// L906.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_stopped_vm_whose_fence_is_late_is_backed_up_after_it() {
+        let rig = Rig::new().await;
+        let (schedules, attachments) = (&rig.calls.schedules, &rig.calls.attachments);
+        let default = json!({ "repository": "/r", "every_s": 86_400 });
+        let mut transaction = rig.catalog.transaction();
+        transaction.put::<BackupSchedule>(&from_value(default).unwrap());
+        transaction.commit().await.unwrap();
+        rig.add_volume("root").await;
+        rig.add_volume("data").await;
+        let new = json!({ "name": "db", "host": "h1", "volumes": ["root", "data"] });
+        attachments.attach(&from_value(new).unwrap()).await.unwrap();
+        let intent = Intent::new(Meant::default(), Caller::new(|| true));
+        attachments.detach("db", &intent).await.unwrap();
+        for attachment in [Some(baton_plan::aside::name("db", VolumeId(2))), None] {
+            let mut transaction = rig.catalog.transaction();
+            let volume: Volume = transaction.get("data").await.unwrap().unwrap();
+            transaction.put(&Volume { attachment: attachment.clone(), ..volume });
+            transaction.commit().await.unwrap();
+            schedules.survey().await.unwrap();
+            let claimed = schedules.claim("db", "w").await.map(|it| it.volumes.join(" ")).ok();
+            assert_eq!(claimed.as_deref(), attachment.is_none().then_some("root data"));
+        }
+    }
 
     /// L466.
     #[tokio::test(flavor = "multi_thread")]

@@ -10,7 +10,7 @@ use baton_proto::deposit::Deposit;
 
 use crate::backups::deposits::{collect, rows_in, slot_of};
 use crate::backups::job::Job;
-use crate::backups::v19;
+use crate::backups::{stopped, v19};
 use crate::catalog::rewrite::Rewrite;
 use crate::catalog::rows::Deposited;
 use crate::catalog::{Catalog, Row};
@@ -20,6 +20,7 @@ use crate::members::Links;
 pub(super) struct Backups {
     slots: Slots,
     schedules: Vec<BackupSchedule>,
+    jobs: Vec<Job>,
     pub standbys: Vec<Standby>,
     places: Vec<BackupPlace>,
     /// What is not as it was.
@@ -63,12 +64,13 @@ impl Backups {
         // None is ever deleted, so an old catalog's are still true.
         let places = catalog.all::<BackupPlace>("").await?.into_iter().chain(slots.rows()?);
         let places = BTreeMap::from_iter(places.map(|it| (it.key(), it))).into_values().collect();
-        Ok(Self { slots, schedules, standbys, places, notes })
+        let jobs = stopped::rebuilt_jobs(&schedules, contents);
+        Ok(Self { slots, schedules, jobs, standbys, places, notes })
     }
 
     pub async fn write(self, rewrite: &mut Rewrite) -> Result<()> {
-        // The end of a job deletes its snapshots. The schedules make their jobs anew.
-        rewrite.replace::<Job>(&[]).await?;
+        // The end of a job deletes its snapshots, so no old one stays.
+        rewrite.replace(&self.jobs).await?;
         rewrite.replace(&self.schedules).await?;
         rewrite.replace(&self.standbys).await?;
         rewrite.replace(&self.places).await?;

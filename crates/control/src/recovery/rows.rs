@@ -347,7 +347,7 @@ fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {
         lineage: label.lineage.clone(),
         source,
         creator: label.creator.0.clone(),
-        last_vm: Default::default(),
+        last_vm: baton_proto::Since(state.labels.last_vm().map(|it| it.name.clone())),
         is_unfinished: label.is_unfinished,
         follows: label.follows.clone(),
         created_ms: label.created_ms,

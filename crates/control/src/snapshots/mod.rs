@@ -55,7 +55,7 @@ struct Details {
 
 /// Who puts a snapshot in its volumes' logs.
 enum Taker {
-    /// One volume's log needs no help to keep its own order.
+    /// At most one volume is being written, and its log needs no help to keep its own order.
     Controller,
     /// Only the owner's agent knows how several disks' writes are ordered. With each disk's grant.
     Host(HostId, Vec<(VolumeId, Generation)>),
@@ -108,7 +108,7 @@ impl Snapshots {
             (volumes, _) => volumes?,
         };
         let states = self.keepers.states(&volumes).await?;
-        let taker = if new.apart { Ok(Taker::Controller) } else { self.taker(&volumes, &states) };
+        let taker = self.taker(&volumes, &states, new);
         let snapshot = match earlier {
             Some(pending) if pending.volume_ids().eq(volumes.iter().map(|it| it.id)) => pending,
             Some(pending) => return self.resume(transaction, pending).await.and(Err(CONTENDED)),
@@ -197,8 +197,10 @@ impl Snapshots {
     }
 
     /// The logs say who the owner is. A destination's first write tells the catalog nothing.
-    fn taker(&self, volumes: &[Volume], states: &[State]) -> Result<Taker> {
-        if volumes.len() == 1 || Bug::SnapshotDiskByDisk.is_planted() {
+    fn taker(&self, volumes: &[Volume], states: &[State], new: &api::NewSnapshot) -> Result<Taker> {
+        let (volumes, states): (Vec<&Volume>, Vec<&State>) =
+            volumes.iter().zip(states).filter(|(it, _)| !is_apart(it, new)).unzip();
+        if volumes.len() <= 1 || Bug::SnapshotDiskByDisk.is_planted() {
             return Ok(Taker::Controller);
         }
         let owners = states.iter().map(|state| Some(state.ownership.owner.as_ref()?.grant));
@@ -257,18 +259,25 @@ impl Snapshots {
     }
 
     async fn order(&self, taker: Taker, id: SnapshotId, volumes: &[Volume]) -> Result<()> {
-        match taker {
-            Taker::Controller => {
-                let take = Record::Snapshot(Take { id, cut: rand::random() });
-                for volume in volumes {
-                    self.targets.commit(volume, take.clone()).await?;
-                }
-                Ok(())
-            }
+        let mut rest = Vec::from_iter(volumes);
+        let cut = match taker {
+            Taker::Controller => rand::random(),
             Taker::Host(host, disks) => {
-                self.hosts.command(host, Command::Mark { snapshot: id, disks }).await.map(drop)
+                let is_marked = |volume: &mut &Volume| disks.iter().any(|it| it.0 == volume.id);
+                let marked = Vec::from_iter(rest.extract_if(.., is_marked));
+                self.hosts.command(host, Command::Mark { snapshot: id, disks }).await?;
+                if rest.is_empty() {
+                    return Ok(());
+                }
+                // Nothing writes to the rest, so they are still as they were at the host's instant.
+                let state = self.targets.describe(marked[0]).await?.description.state;
+                state.snapshots.get(id).ok_or(CONTENDED)?.cut
             }
+        };
+        for volume in rest {
+            self.targets.commit(volume, Record::Snapshot(Take { id, cut })).await?;
         }
+        Ok(())
     }
 
     /// Records a pending snapshot as taken if it is whole, and otherwise undoes it.
@@ -336,7 +345,7 @@ impl Snapshots {
         Ok(Details { volumes, held_alone })
     }
 
-    /// The volumes to snapshot: one, or several of one attachment.
+    /// The volumes to snapshot: one, or several of one attachment, and any that are [apart](is_apart).
     async fn subjects(
         &self,
         transaction: &mut Transaction,
@@ -352,20 +361,18 @@ impl Snapshots {
         for volume in &volumes {
             self.standby_guard.check_snapshot(transaction, volume, new).await?;
         }
-        if new.apart {
-            return match volumes.iter().find_map(|it| Some((it, it.attachment.clone()?))) {
-                Some((it, attachment)) => {
-                    Err(Failure::Attached { volume: it.name.clone(), attachment })
-                }
-                None => Ok(volumes),
-            };
-        }
-        let attachment = &volumes[0].attachment;
-        match volumes[1..].iter().find(|it| attachment.is_none() || it.attachment != *attachment) {
-            Some(apart) => Err(Failure::Apart(volumes[0].name.clone(), apart.name.clone())),
+        let mut together = volumes.iter().filter(|it| !is_apart(it, new));
+        let Some(first) = together.next() else { return Ok(volumes) };
+        match together.find(|it| first.attachment.is_none() || it.attachment != first.attachment) {
+            Some(apart) => Err(Failure::Apart(first.name.clone(), apart.name.clone())),
             None => Ok(volumes),
         }
     }
+}
+
+/// Whether nothing can be writing to the volume, and the caller checks that nothing has.
+fn is_apart(volume: &Volume, new: &api::NewSnapshot) -> bool {
+    new.apart && volume.attachment.as_deref().is_none_or(api::is_exporter)
 }
 
 fn shown(snapshot: Snapshot, details: &Details) -> api::Snapshot {

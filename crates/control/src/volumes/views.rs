@@ -45,6 +45,7 @@ impl VolumeViews {
         let found = paging::search(&self.catalog, search, |it: &Volume, has_text| {
             has_text(&it.name)
                 || it.attachment.iter().any(|vm| has_text(vm) || on_host.contains(vm))
+                || it.attachment.is_none() && it.last_vm.0.as_deref().is_some_and(has_text)
         });
         let Page { mut items, mut next } = found.await?;
         items.retain(|volume| !is_nameless(&volume.name));

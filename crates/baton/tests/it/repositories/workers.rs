@@ -130,7 +130,7 @@ fn a_worker_prunes_a_repository_that_is_too_full_for_a_backup() {
 }
 
 /// Has a worker make one backup by the default schedule, and stops it. Returns the job's `last`.
-fn back_up_once(cluster: &TestCluster, site: &Site, every: &str) -> Value {
+pub(super) fn back_up_once(cluster: &TestCluster, site: &Site, every: &str) -> Value {
     site.run(cluster, &format!("backup schedule --all --every {every}")).ok();
     let worker = site.worker(cluster, "");
     wait_until("it had made a backup", || job(cluster)["last"].is_string());

@@ -1,0 +1,132 @@
+//! Backups of VMs whose disks come and go one at a time.
+
+use super::workers::{back_up_once, job};
+use super::*;
+use crate::half_done::{lose_catalog, rebuild};
+use crate::upgrade::standbys::{FOLLOW, Pair};
+
+fn write(uri: &str, byte: u8) {
+    Client::connect(uri).unwrap().write(0, &[byte; 4096]).unwrap();
+}
+
+/// The first byte of each of these volumes.
+fn read(cluster: &TestCluster, volumes: &[&str]) -> Vec<u8> {
+    let exports = attach(cluster, "reader", volumes);
+    let first = |it: &&str| Client::connect(&exports[*it]).unwrap().read(0, 4096).unwrap()[0];
+    volumes.iter().map(first).collect()
+}
+
+fn restored(cluster: &TestCluster, site: &Site, volumes: &[&str]) -> Vec<u8> {
+    site.run(cluster, "backup restore db --host h1 --prefix r-").ok();
+    read(cluster, volumes)
+}
+
+fn wait_for_backups(cluster: &TestCluster, site: &Site, count: usize) {
+    let worker = site.worker(cluster, "");
+    wait_until("the backup was made", || site.ids(cluster).len() >= count);
+    worker.end_with(Signal::TERM);
+}
+
+/// L905.
+#[test]
+fn a_backup_of_a_vm_that_is_starting_has_the_disks_that_it_has_yet_to_get() {
+    let (cluster, site) = (TestCluster::start(), Site::new(None));
+    write(&cluster.api.vm("db", "h1", &["root", "logs", "data"], GIB).exports["data"], 1);
+    site.back_up(&cluster, "");
+    cluster.baton("attachment delete db").ok();
+    write(&attach(&cluster, "db", &["logs", "root"])["root"], 2);
+    site.back_up(&cluster, "");
+    assert_eq!(restored(&cluster, &site, &["r-root", "r-data"]), [2, 1]);
+}
+
+/// L905.
+#[test]
+fn a_promotion_keeps_a_former_disk_under_another_name() {
+    let pair = Pair::new();
+    pair.first.baton("volume create data --size 1M").ok();
+    let plugged = pair.first.baton("attachment add-disk vm data --json").ok();
+    write(serde_json::from_str::<Value>(&plugged).unwrap()["exports"]["data"].as_str().unwrap(), 7);
+    pair.update(1);
+    pair.first.baton("attachment remove-disk vm data").ok();
+    attach(&pair.first, "other", &["data"]);
+    pair.update(2);
+    let kept = format!("data.former-{}", pair.record()["volumes"]["data"]);
+    pair.run("standby promote vm").ok();
+    assert_eq!(pair.second.api.get("volumes/data").status, 404);
+    assert_eq!((read(&pair.second, &[&kept]), count(&pair.second, "snapshots")), (vec![7], 0));
+}
+
+/// H968.
+#[test]
+fn a_former_disk_does_not_stop_a_standby_after_a_rebuild() {
+    let pair = Pair::new();
+    pair.first.baton("volume create data --size 1M").ok();
+    pair.first.baton("attachment add-disk vm data").ok();
+    pair.update(1);
+    pair.first.baton("attachment remove-disk vm data").ok();
+    pair.first.baton("volume delete data").ok();
+    pair.update(2);
+    lose_catalog(&pair.second);
+    rebuild(&pair.second);
+    pair.back_up(3);
+    pair.run(FOLLOW).ok();
+    pair.run("standby promote vm").ok();
+    pair.boot(3, 4);
+}
+
+/// L906.
+#[test]
+fn an_unplugged_disks_last_writes_are_backed_up_at_once() {
+    let (cluster, site) = (TestCluster::start(), Site::new(None));
+    let live = cluster.api.vm("db", "h1", &["root", "data"], GIB).exports;
+    back_up_once(&cluster, &site, "1w");
+    write(&live["data"], 2);
+    cluster.baton("attachment remove-disk db data").ok();
+    wait_for_backups(&cluster, &site, 2);
+    assert_eq!(restored(&cluster, &site, &["r-data"]), [2]);
+}
+
+/// L906 and L907. The VM has never been backed up, so only the volumes' logs tell of it.
+#[test]
+fn a_stopped_vms_whole_last_backup_is_owed_after_a_rebuild_and_only_once() {
+    let (cluster, site) = (TestCluster::start(), Site::new(None));
+    site.run(&cluster, "backup schedule --all --every 1w").ok();
+    let live = cluster.api.vm("db", "h1", &["root", "data"], GIB).exports;
+    live.values().for_each(|uri| write(uri, 2));
+    cluster.baton("attachment remove-disk db data").ok();
+    cluster.baton("attachment delete db").ok();
+    lose_catalog(&cluster);
+    rebuild(&cluster);
+    let worker = site.worker(&cluster, "");
+    wait_until("it was let go of", || job(&cluster).is_null());
+    worker.end_with(Signal::TERM);
+    assert_eq!(restored(&cluster, &site, &["r-root", "r-data"]), [2, 2]);
+
+    lose_catalog(&cluster);
+    rebuild(&cluster);
+    let jobs = cluster.api.get("backup-jobs").ok::<Value>()["items"].take();
+    assert!(jobs.as_array().unwrap().iter().all(|it| it["attachment"] != "db"), "{jobs}");
+}
+
+/// L906. Before version 22 no log says that a backup is owed, as none does here.
+#[test]
+fn status_names_a_stopped_vm_that_a_rebuild_has_made_no_job_for() {
+    let (cluster, site) = (TestCluster::start(), Site::new(None));
+    cluster.api.vm("db", "h1", &["root"], GIB);
+    site.back_up(&cluster, "");
+    cluster.baton("attachment delete db").ok();
+    site.run(&cluster, "backup schedule --all --every 1w").ok();
+    lose_catalog(&cluster);
+    rebuild(&cluster);
+    let problems = || cluster.api.get("status").ok::<Value>()["problems"].to_string();
+    wait_until("status said so", || problems().contains("may be in no backup: db"));
+}
+
+/// L907.
+#[test]
+fn a_volume_does_not_pass_for_a_stopped_vm_that_was_never_backed_up() {
+    let (cluster, site) = (TestCluster::start(), Site::new(None));
+    cluster.api.vm("db", "h1", &["db", "data"], GIB);
+    cluster.baton("attachment delete db").ok();
+    site.run(&cluster, "backup create db --host h1").failed(4, "also has data");
+}
