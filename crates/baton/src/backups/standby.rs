@@ -16,7 +16,7 @@ use baton_api::{
     Change, Client, Code, Origin, Standby, StandbyState, StandbyUpdate, Volume, VolumeChange,
     is_scaffolding, is_standbys, last_writer,
 };
-use baton_backup::{BackupId, Before, Disk, Manifest, Repository, Vm, ZerosLast};
+use baton_backup::{BackupId, Before, Disk, Manifest, Repository, Sink, Vm, ZerosLast};
 use baton_proto::{Since, Version, with_suffix};
 use futures_util::future::try_join_all;
 use jiff::{SignedDuration, Timestamp};
@@ -305,6 +305,7 @@ impl<'a> Turn<'a> {
             let first = Some(manifest.disks[0].volume.as_str()).filter(|it| *it != disk.volume);
             let is_new = self.prepare(disk, first).await?;
             let old = before.as_ref().and_then(|it| it.disk(&disk.volume));
+            let old = old.filter(|it| it.size_bytes <= disk.size_bytes);
             held.push(if is_new {
                 Before::Zeros
             } else {
@@ -313,17 +314,25 @@ impl<'a> Turn<'a> {
         }
         self.save().await?;
         let exports = api.attach(&name, host, &volumes).await?.exports;
+        let mut sizes = HashMap::new();
         for volume in &volumes {
-            let found = self.volume(volume).await.and_then(|it| it.ok_or_else(|| not_ours(volume)));
-            if let Err(error) = found {
-                api.detach(&name).await?;
-                return Err(error);
+            match self.volume(volume).await.and_then(|it| it.ok_or_else(|| not_ours(volume))) {
+                Ok(found) => drop(sizes.insert(volume, found.size_bytes)),
+                Err(error) => {
+                    api.detach(&name).await?;
+                    return Err(error);
+                }
             }
         }
         check_serves(&exports, &name, host).await?;
         let bar = Bar::new(out, format!("updating {}", vm.name()));
         let copy = async |(disk, held): (&Disk, _)| {
             let sink = ZerosLast::new(open_export(&exports[&disk.volume], host, None)?);
+            // A volume never shrinks, but its VM may be restored from before a growth.
+            let excess = disk.size_bytes..sizes[&disk.volume];
+            if !excess.is_empty() {
+                sink.zero(&[excess])?;
+            }
             Ok::<_, Error>((vm.restore(disk, held, sink.clone(), bar.clone()).await?, sink))
         };
         let written = try_join_all(manifest.disks.iter().zip(held).map(copy)).await?;
@@ -365,12 +374,12 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
-    /// Sees that the disk has a volume of its size. Returns whether that is new.
+    /// Sees that the disk has a volume of at least its size. Returns whether that is new.
     async fn prepare(&mut self, disk: &Disk, beside: Option<&str>) -> Result<bool, Error> {
         let Disk { volume: name, size_bytes, .. } = disk;
         match self.volume(name).await? {
-            Some(volume) if volume.size_bytes == *size_bytes => Ok(false),
-            Some(volume) if volume.size_bytes < *size_bytes => {
+            Some(volume) if volume.size_bytes >= *size_bytes => Ok(false),
+            Some(volume) => {
                 let change = VolumeChange { size_bytes: Some(*size_bytes), ..Default::default() };
                 Ok(self
                     .api
@@ -379,10 +388,6 @@ impl<'a> Turn<'a> {
                     .await
                     .map(|_| false)?)
             }
-            Some(_) => Err(Error::Conflict(format!(
-                "{name} has been replaced by a smaller volume: run `baton standby delete {}`, and follow afresh",
-                self.record.name
-            ))),
             None => {
                 match self.api.create_new_volume(name, *size_bytes, &self.record.id, beside).await {
                     Err(error) if error.code() == Some(Code::Exists) => Err(not_ours(name)),

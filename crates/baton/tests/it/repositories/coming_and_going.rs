@@ -56,6 +56,32 @@ fn a_promotion_keeps_a_former_disk_under_another_name() {
     assert_eq!((read(&pair.second, &[&kept]), count(&pair.second, "snapshots")), (vec![7], 0));
 }
 
+/// H1040.
+#[test]
+fn a_standby_follows_a_vm_that_is_restored_from_before_a_growth() {
+    let pair = Pair::new();
+    let first = |words: &str| Ran::from(&mut pair.command(&pair.first, words)).ok();
+    pair.update(1);
+    let small = pair.record()["applied"]["backup"].take();
+    first("attachment delete vm");
+    first("volume grow disk --size 32M");
+    let live = attach(&pair.first, "vm", &["disk"]);
+    Client::connect(&live["disk"]).unwrap().write(16 << 20, &[2; 4096]).unwrap();
+    write(&live["disk"], 2);
+    first("backup create vm --host h2");
+    pair.run(FOLLOW).ok();
+
+    first("attachment delete vm");
+    first("volume delete disk");
+    first(&format!("backup restore vm {} --host h1", small.as_str().unwrap()));
+    attach(&pair.first, "vm", &["disk"]);
+    first("backup create vm --host h2");
+    pair.run(FOLLOW).ok();
+    pair.run("standby promote vm").ok();
+    let mut disk = Client::connect(&attach(&pair.second, "vm", &["disk"])["disk"]).unwrap();
+    assert_eq!([0, 16 << 20].map(|at| disk.read(at, 4096).unwrap()[0]), [1, 0]);
+}
+
 /// H968.
 #[test]
 fn a_former_disk_does_not_stop_a_standby_after_a_rebuild() {
