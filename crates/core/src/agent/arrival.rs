@@ -13,6 +13,8 @@
 //! written to any disk, which a source that has handed its guest over never does. Its driver drops those of
 //! each guest that it sees end. One may have ended unseen, so a busy source's yield lifts the hold only if
 //! the driver says that none has.
+//!
+//! A vhost-user source does write after its guest has left. So a ring's writes are [never failed](super::Agent::keep_held).
 
 use baton_proto::{Generation, Hold, Time};
 

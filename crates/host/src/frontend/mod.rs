@@ -109,12 +109,16 @@ impl Requests {
     fn submit(&mut self, agent: &mut Agent, pending: Pending, io: Result<Io, Errno>) {
         self.last_id += 1;
         let (id, Pending { key, received_at, .. }) = (self.last_id, &pending);
-        if pending.request.command.changes_data() && agent.is_held(key.generation) {
+        let is_held = pending.request.command.changes_data() && agent.is_held(key.generation);
+        if is_held {
             self.unreleased.push(id);
         }
         match io {
             Ok(io) => agent.submit(*received_at, id, *key, io),
             Err(errno) => self.refused.push((id, errno)),
+        }
+        if is_held && Backend::owns(pending.client) {
+            agent.keep_held(*key, id);
         }
         self.pending.insert(id, pending);
     }

@@ -270,6 +270,23 @@ fn a_devices_write_from_a_failed_attempt_is_not_applied_when_the_next_attempt_su
     }
 }
 
+/// H961.
+#[test]
+fn a_rings_write_stays_held_beside_a_devices_that_fails() {
+    let (mut story, of_device) = Story::held_on_devices(false);
+    let of_ring = story.write(1, 4 * KIB, 4 * KIB, 8);
+    story.agent.keep_held(key(1), of_ring);
+    story.serve_for_ms(500);
+    story.source_writes(1);
+    story.serve_for_ms(500);
+    assert_eq!(story.result(of_device), Some(Err(IoError::Fenced)));
+    story.hear_of_yield();
+    story.tell_of_guests(Guests::One);
+    story.release();
+    story.serve_all();
+    assert!(story.is_acknowledged(of_ring));
+}
+
 #[test]
 fn a_snapshot_at_the_source_fails_no_held_write_of_a_device() {
     let mut story = Story::held();
