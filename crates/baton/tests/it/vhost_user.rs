@@ -2,6 +2,7 @@
 
 mod memory;
 mod real_guests;
+mod redials;
 
 use std::os::fd::AsFd;
 

@@ -120,6 +120,10 @@ impl Attachment {
         }
     }
 
+    pub fn is_claimed(&self) -> bool {
+        self.claimed
+    }
+
     pub fn standing(&self) -> Standing {
         let any = |standing| self.disks.iter().any(|disk| disk.standing() == standing);
         [Standing::Fenced, Standing::Opening]

@@ -8,6 +8,13 @@
 //! | in the same QEMU, which is migrating | every page is marked, and the migration sends them all again |
 //! | in the same QEMU, which is not | nothing is lost |
 //! | in another QEMU | its guest's memory is *torn*, and none of its requests is taken |
+//!
+//! A guest [may be paused](super::redial) while its rings are started. Until it shows that it runs:
+//!
+//! - None of its writes is taken at a migration's destination that owns nothing yet. The guest may have gone on
+//!   at its source, and written newer data.
+//! - A migration flags its rings only once a request is answered. QEMU never stops a paused guest's rings, so
+//!   their flags stay set.
 
 use std::fs::File;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -21,6 +28,7 @@ use tracing::{error, warn};
 
 use super::memory::Memory;
 use super::protocol::{Effect, Message, Role, Settings};
+use super::redial::Redial;
 use super::relay::Packet;
 use super::ring::{Next, Place, Ring};
 use super::{Fault, interrupt};
@@ -46,6 +54,13 @@ pub struct Device {
     /// The ring that goes first, when there is room for only some requests.
     next_ring: usize,
     is_torn: bool,
+    redial: Redial,
+    /// This host owns the disk.
+    is_claimed: bool,
+    /// A ring has a write that must wait for that, or for a sign that the guest runs.
+    awaits_claim: bool,
+    /// Writes are logged, and the rings are not flagged yet.
+    owes_flags: bool,
     registry: Rc<Registry>,
     /// That of the first ring's kicks. The others' follow it.
     token: Token,
@@ -75,6 +90,10 @@ impl Device {
             starts,
             next_ring,
             is_torn,
+            redial: Redial::default(),
+            is_claimed: false,
+            awaits_claim: false,
+            owes_flags: false,
             registry,
             token,
         };
@@ -117,6 +136,7 @@ impl Device {
             Effect::NewKick(index, old) => {
                 old.iter().for_each(|kick| self.unwatch(kick));
                 self.watch(index)?;
+                self.memory.access(|it| Redial::note_start(&self.settings, index, it))??;
                 self.handle_kick(index);
             }
             Effect::NewCall(index) => {
@@ -136,6 +156,19 @@ impl Device {
         self.rings.iter().flatten().any(Ring::has_input)
     }
 
+    pub fn is_claimed(&self) -> bool {
+        self.is_claimed
+    }
+
+    pub fn awaits_claim(&self) -> bool {
+        self.awaits_claim
+    }
+
+    pub fn note_claimed(&mut self) {
+        self.is_claimed = true;
+        self.stop_withholding();
+    }
+
     pub fn retry_at(&self) -> Option<Time> {
         self.rings.iter().flatten().filter_map(Ring::retry_at).min()
     }
@@ -146,6 +179,7 @@ impl Device {
 
     /// Looks at one ring that has input, each in turn. Returns its index, and its request with that one's cookie.
     pub fn take(&mut self) -> Result<Option<(usize, u64, Io)>, Fault> {
+        let may_write = self.may_write()?;
         let Self { rings, memory, description, next_ring, .. } = self;
         let mut turns = (*next_ring..rings.len()).chain(0..*next_ring);
         let index = turns.find(|&it| rings[it].as_ref().is_some_and(Ring::has_input));
@@ -153,14 +187,44 @@ impl Device {
             return Ok(None);
         };
         *next_ring = index + 1;
-        match memory.access(|it| ring.take(&description.serial, it))? {
+        match memory.access(|it| ring.take(&description.serial, may_write, it))? {
             Next::Request(cookie, io) => return Ok(Some((index, cookie, io))),
             Next::Broken => {
                 warn!(disk = ?self.disk(), index, "a guest has broken a ring: halting that")
             }
+            Next::Withheld => {
+                if !std::mem::replace(&mut self.awaits_claim, true) {
+                    warn!(
+                        disk = ?self.disk(),
+                        "a migration's destination has dialled again, and its guest may be paused. Its \
+                         writes wait for its next request, or for `baton migration switch` or `finish`"
+                    );
+                }
+                // The guest may have added a request before the ring asked for a kick.
+                self.may_write()?;
+            }
             Next::Answered | Next::Nothing => {}
         }
         Ok(None)
+    }
+
+    /// If so, the rings take up what they have withheld.
+    fn may_write(&mut self) -> Result<bool, Fault> {
+        let may_write = self.is_claimed || !self.may_be_paused()?;
+        if may_write {
+            self.stop_withholding();
+        }
+        Ok(may_write)
+    }
+
+    fn may_be_paused(&mut self) -> Result<bool, Fault> {
+        self.memory.access(|it| self.redial.may_be_paused(it))
+    }
+
+    fn stop_withholding(&mut self) {
+        if std::mem::take(&mut self.awaits_claim) {
+            self.rings.iter_mut().flatten().for_each(Ring::kick);
+        }
     }
 
     pub fn awaits(&self, index: usize, cookie: u64) -> bool {
@@ -179,6 +243,11 @@ impl Device {
 
     /// Tells the guest of what is done.
     pub fn report(&mut self) -> Result<(), Fault> {
+        if self.owes_flags && self.rings.iter().flatten().any(Ring::has_report) {
+            self.owes_flags = false;
+            let places = self.rings.iter().flatten().map(Ring::place);
+            self.memory.access(|memory| places.for_each(|it| it.set_flagged(true, memory)))?;
+        }
         for (index, ring) in self.rings.iter_mut().enumerate() {
             if let Some(ring) = ring
                 && self.memory.access(|it| ring.report(it))?
@@ -212,9 +281,15 @@ impl Device {
         }
         self.rings.resize_with(wanted.len(), || None);
         let (is_logging, starts) = (self.settings.is_logging(), self.starts);
+        self.redial = Redial::load(&self.settings);
+        self.owes_flags = is_logging && self.may_be_paused()?;
+        // A message may have started the rings in order, or anew.
+        self.may_write()?;
         for (ring, place) in self.rings.iter_mut().zip(&wanted) {
             self.memory.access(|memory| {
-                place.iter().for_each(|it| it.set_flagged(is_logging, memory));
+                if let Some(place) = place.filter(|_| !self.owes_flags) {
+                    place.set_flagged(is_logging, memory);
+                }
                 if ring.as_ref().map(Ring::place) != *place {
                     self.starts += 1;
                     *ring =

@@ -14,6 +14,7 @@ mod device;
 mod interrupt;
 mod memory;
 mod protocol;
+mod redial;
 mod relay;
 mod ring;
 
@@ -228,7 +229,10 @@ impl Backend {
 
     pub fn can_receive(&self, agent: &Agent) -> bool {
         let mut devices = self.with_input.iter().filter_map(|&token| self.device(token));
-        devices.any(|it| it.has_input() && agent.accepts(it.disk()))
+        devices.any(|it| {
+            it.has_input() && agent.accepts(it.disk())
+                || it.awaits_claim() && agent.is_claimed(it.disk().generation)
+        })
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -259,6 +263,9 @@ impl Backend {
             self.with_output.push(token);
             self.work_on(token, |device| {
                 let disk = device.disk();
+                if !device.is_claimed() && agent.is_claimed(disk.generation) {
+                    device.note_claimed();
+                }
                 for _ in 0..TAKES_PER_TURN {
                     if !device.has_input() || !agent.accepts(disk) {
                         break;
@@ -268,7 +275,7 @@ impl Backend {
                 }
                 Ok(())
             });
-            self.device(token).is_some_and(Device::has_input)
+            self.device(token).is_some_and(|it| it.has_input() || it.awaits_claim())
         });
         self.with_input = with_input;
     }

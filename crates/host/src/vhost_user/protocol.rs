@@ -326,6 +326,12 @@ impl Settings {
         self.file(Role::Inflight).map_or(Ok(()), |it| it.write_all_at(&[1], 0))
     }
 
+    /// QEMU asks for the size as it makes the device. On a later connection it asks only once the rings
+    /// run, when [told to](Self::announce).
+    pub fn has_told_size(&self) -> bool {
+        self.told_bytes != 0
+    }
+
     /// Has QEMU ask for the size, if it may know another. It ignores that unless the rings run.
     pub fn announce(&self, size_bytes: u64) {
         if let Some(channel) = self.file(Role::Channel).filter(|_| self.told_bytes != size_bytes) {

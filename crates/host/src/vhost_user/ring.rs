@@ -55,6 +55,11 @@ impl Place {
         self.queue(memory).map(|it| it.next_used())
     }
 
+    /// How many requests the guest has added, modulo 2^16.
+    pub fn position(&self, memory: Access) -> Option<u16> {
+        Some(self.queue(memory)?.avail_idx(memory.guest, Ordering::Acquire).ok()?.0)
+    }
+
     fn queue(&self, memory: Access) -> Option<Queue> {
         let state = QueueState {
             max_size: QUEUE_SIZE_MAX,
@@ -105,6 +110,8 @@ pub enum Next {
     /// It has needed no I/O.
     Answered,
     Nothing,
+    /// It would change the disk, which is not allowed. It stays in the ring until the next kick.
+    Withheld,
     Broken,
 }
 
@@ -179,15 +186,15 @@ impl Ring {
         }
     }
 
-    pub fn take(&mut self, serial: &str, memory: Access) -> Next {
-        let next = self.try_to_take(serial, memory).unwrap_or(Next::Broken);
+    pub fn take(&mut self, serial: &str, may_write: bool, memory: Access) -> Next {
+        let next = self.try_to_take(serial, may_write, memory).unwrap_or(Next::Broken);
         if matches!(next, Next::Broken) {
             self.pace = Pace::Halted;
         }
         next
     }
 
-    fn try_to_take(&mut self, serial: &str, memory: Access) -> Option<Next> {
+    fn try_to_take(&mut self, serial: &str, may_write: bool, memory: Access) -> Option<Next> {
         let Some(chain) = self.queue.iter(memory.guest).ok()?.next() else {
             // Without an event index the guest always kicks.
             self.is_kicked =
@@ -206,6 +213,9 @@ impl Ring {
                 self.pace = Pace::Behind(write);
                 return Some(Next::Nothing);
             }
+            Work::Io(Io::Write { .. } | Io::Zero { .. }) if !may_write => {
+                return self.withhold(memory);
+            }
             Work::Io(io) => (Progress::Submitted(reply), Next::Request(cookie, io)),
             Work::GetSerial => (Progress::Done(reply.send_serial(serial, memory)), Next::Answered),
             Work::Refused(status) => {
@@ -219,6 +229,19 @@ impl Ring {
         }
         self.requests.push_back((head, progress));
         Some(next)
+    }
+
+    /// Puts the last request back, and asks for a kick when the guest adds another.
+    fn withhold(&mut self, memory: Access) -> Option<Next> {
+        let withheld = self.queue.next_avail().wrapping_sub(1);
+        if self.place.has_event_index {
+            self.queue.set_next_avail(self.place.position(memory)?);
+            self.queue.enable_notification(memory.guest).ok()?;
+            self.place.mark_used(memory);
+        }
+        self.queue.set_next_avail(withheld);
+        self.is_kicked = false;
+        Some(Next::Withheld)
     }
 
     /// Whether that request is still this ring's, and has not been handed back.
@@ -253,6 +276,10 @@ impl Ring {
             Err(Errno::NoSpc) => {}
             Err(_) => *progress = Progress::Done(reply.send(Err(Status::Failed), memory)),
         }
+    }
+
+    pub fn has_report(&self) -> bool {
+        matches!(self.requests.front(), Some((_, Progress::Done(_))))
     }
 
     /// Reports what is done. Says whether the guest must be interrupted.

@@ -113,6 +113,23 @@ fn a_guest_that_arrives_with_pages_missing_gets_no_request_served() {
     assert_eq!(vm.read(MIB), 0);
 }
 
+/// H962. QEMU does not stop the rings of a guest that is paused already.
+#[test]
+fn a_guest_whose_rings_a_redial_has_started_is_flagged_only_once_it_is_answered() {
+    let cluster = TestCluster::start();
+    let socket = attach(&cluster, "db");
+    let mut vm = Vm::boot(&socket);
+    vm.device.stop(&vm.guest).unwrap();
+    vm.device = vm.device.reconnect(&socket).unwrap();
+    vm.device.start(&vm.guest).unwrap();
+    vm.device.begin_migration(&vm.guest).unwrap();
+    assert_eq!(arrive(&cluster, &vm, &Copy(all_of(&vm.guest))).read(0), 0);
+
+    // The script looks only at the first queue.
+    vm.read(0);
+    assert_eq!(all_of(&vm.guest)[5 * PAGE_BYTES as usize + 1], 0x80);
+}
+
 #[test]
 fn a_qemu_that_takes_its_memory_away_loses_only_its_own_connection() {
     let cluster = TestCluster::start();
