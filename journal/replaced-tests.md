@@ -1629,3 +1629,9 @@ Model-reviewed: as strict for the new rule.
 | Test | What it does now | Review |
 | --- | --- | --- |
 | `overload_is_pushed_back_and_changes_no_target_but_for_balance` | It allowed no change of target. It now allows up to 16 handovers, if none goes back ([T890](bugs/T890-balancing-in-a-test-of-overload.md)). `overload_changes_no_target_with_no_controller` has the same load, and allows none. | Model-reviewed: as strict for every change that nodes start by themselves, though the test with no controller has no migrations. **Looser** for those that a controller orders, which the documented balancing justifies. A history can't tell balancing from another handover. |
+
+## A removed disk's slot
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_disk_keeps_its_name_address_and_serial_through_moves_and_a_rebuild_of_the_catalog` | It expected a new volume in a removed one's slot, which is [L923](bugs/L923-a-new-disk-takes-a-removed-ones-pci-slot.md). Now the volume that left comes back. The expected options are the same, and the slots still differ from the order of joining. | Not yet reviewed |

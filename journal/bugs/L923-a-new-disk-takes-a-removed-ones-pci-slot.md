@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed from version 22.
 
 ## Who found it
 
@@ -10,16 +10,24 @@ A reviewer, by reading.
 
 ## How it showed
 
-A disk that is added gets the slot of one that was just removed. A guest that takes it for the old disk overwrites another volume. The reuse has been shown since, but not the overwrite.
+A paused guest kept a vhost-user disk that was removed, and another volume was added. After a migration the guest went on writing its count, now to the new volume.
+With NBD the same migration failed in three tries of three, most likely since QEMU could not flush the removed disk.
 
 ## Cause
 
-An attachment gives out its lowest free slot (`control/src/attachments/disks.rs`).
+An attachment gave out its lowest free slot, and a migration matches disks by address alone.
 
-## Proposed fix
+## Fix
 
-Prefer slots that the attachment has never used.
+An attachment remembers the last volume in each slot. A disk gets its own old slot, or else an unused one, or else the one that has been free for longest. The destination then lacks the removed disk's address, and the migration fails.
 
-## Test
+The first bus has only 23 addresses, so slots are used again in the end. A rebuild of the catalog forgets which were used.
+Before version 22 nothing records them. Taking the slot above the highest would need no record, but a disk that leaves for a revert would come back under another name in its guest.
 
-The case [`new_disk_takes_a_used_slot`](../../crates/baton/tests/cases/new_disk_takes_a_used_slot.sh) is expected to fail.
+## What it cost
+
+A few bytes in each attachment's row. A disk that replaces another no longer gets its address, or its target under libvirt.
+
+## Tests
+
+The case [`new_disk_takes_a_used_slot`](../../crates/baton/tests/cases/new_disk_takes_a_used_slot.sh), and the test in `control/src/attachments/slots.rs`.

@@ -78,7 +78,8 @@ pub struct Attachment {
     pub host: String,
     pub volumes: Vec<String>,
     /// Where the guest is to find each volume. A volume keeps its slot while it is attached, and one
-    /// that is added gets the lowest that is free.
+    /// that is added gets the slot that it had before, or else one that no volume has had. Once 23 have
+    /// been used, it gets the one that has been free for longest.
     #[serde(default)]
     pub slots: BTreeMap<String, u8>,
     /// The serial number that the guest is to see for each volume: its name, or if that is over 20 characters,

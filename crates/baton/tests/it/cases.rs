@@ -22,7 +22,7 @@ macro_rules! cases {
 // `make test-cases` runs the ignored ones.
 cases! {
     #[ignore = "a guest"] dead_writer_resent_late { known_bug!("L918" fails with "has overwritten an acknowledged one"); }
-    new_disk_takes_a_used_slot { known_bug!("L923" fails with "has the removed one's slot"); }
+    new_disk_takes_a_used_slot {}
     #[ignore = "needs Kubernetes"] read_only_pod_reads_stale { known_bug!("W930" fails with "the read-only pod read"); }
     #[ignore = "a guest"] read_only_device_reads_stale { known_bug!("W930" fails with "the read-only pod read"); }
     #[ignore = "needs Kubernetes"] salvage_then_migration { known_bug!("W931" fails with "the target lacks a write"); }

@@ -147,8 +147,7 @@ impl Disks {
             volume.revise(None);
             transaction.put(&volume);
             let Volume { name, id, owner_changes, .. } = volume;
-            let is_free = |slot: &u8| attachment.disks.iter().all(|disk| disk.slot != *slot);
-            let slot = (0..=u8::MAX).find(is_free).expect("there are more slots than disks");
+            let slot = attachment.slot_for(id);
             let has_granularity = self.versions.in_force() >= Version::DISCARD_GRANULARITY;
             attachment.disks.push(Disk {
                 serial: Since(Some(serial(&name))),
@@ -162,10 +161,17 @@ impl Disks {
                 owner_changes,
             });
         }
+        self.remember_slots(attachment);
         let grant = grant(&attachment.host, generation);
         Caller::check_current()?;
         transaction.put(&Exported { grant, attachment: attachment.name.clone() });
         record_unsettled(transaction, attachment).await
+    }
+
+    fn remember_slots(&self, attachment: &mut Attachment) {
+        if self.versions.in_force() >= Version::USED_SLOTS {
+            attachment.remember_slots();
+        }
     }
 
     /// For disks that another caller takes from a restore or an import. They may be half filled, and that
@@ -212,6 +218,7 @@ impl Disks {
         subject: Subject,
     ) -> Result<(Attachment, Result<()>)> {
         let was_settled = is_settled(&attachment);
+        self.remember_slots(&mut attachment);
         let (leaving, staying): (Vec<_>, _) =
             attachment.disks.into_iter().partition(|disk| disk.stage == DiskStage::Leaving);
         attachment.disks = staying;

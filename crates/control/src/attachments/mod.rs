@@ -6,6 +6,7 @@ pub mod exports;
 pub mod holds;
 pub mod last_writes;
 pub mod migrations;
+mod slots;
 pub mod writes;
 
 use std::collections::BTreeSet;

@@ -450,6 +450,9 @@ pub struct Attachment {
     /// Of its latest migration that was aborted.
     #[serde(default)]
     pub last_aborted: baton_proto::Since<20, Generation>,
+    /// The last volume in each slot that has had one. The slot that has been free for longest is first.
+    #[serde(default)]
+    pub used_slots: baton_proto::Since<22, Vec<(u8, VolumeId)>>,
 }
 
 impl Attachment {
@@ -483,6 +486,7 @@ impl Attachment {
             connections: Vec::new(),
             is_partial: false,
             last_aborted: Default::default(),
+            used_slots: Default::default(),
         }
     }
 }

@@ -233,6 +233,7 @@ impl Tables {
             connections,
             is_partial: false,
             last_aborted: baton_proto::Since(last_aborted.unwrap_or_default()),
+            used_slots: Default::default(),
         });
     }
 
