@@ -158,6 +158,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [libvirt](libvirt.md): a script around `virsh`, not a hook.
 - [Asking libvirt](asking-libvirt.md): how an agent learns that a guest has left, and how long that pauses its writes.
 - [Growing under a guest](growing-under-a-guest.md): the agent hangs up on clients that are sure to dial again.
+- [Moving in](moving-in.md): how a run knows which disks have switched, and proves the next boot.
 - [Serials and names](serials-and-names.md): a disk's serial is its volume's name, and DNS is asked off the I/O thread.
 - [Metrics, search and evacuation](fleet-tools-for-watching.md): a path of their own, a bounded scan, and no state.
 - [Clients that leave](clients-that-leave.md): their last writes go first, unless those are held.

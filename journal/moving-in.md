@@ -1,29 +1,30 @@
-# Moving disks in: exact sizes, pipes and running guests
+# Knowing which disks `move-in` has moved
 
 **Status:** current.
 
 ## Problem
 
-`virsh blockcopy` could move a running guest in from Ceph, but only if its disk was a multiple of 4 KiB. The disk then lacked `error_policy='stop'`, so an agent's crash gave the guest I/O errors. An import needed a file.
+The definition must get a disk's volume once that disk has switched, even if the run that switched it was killed. No other disk may change.
+But libvirt forgets the old source at the switch, and corrects the definition itself only if the target is the same there.
 
 ## Options
 
-These were weighed on paper.
-
-| For | Option | What is wrong with it |
-| --- | --- | --- |
-| Sizes | Count sectors everywhere | Every format and check of the store would change |
-| | Keep the exact size in a label | A snapshot and a growth could disagree, since a label is a record of its own |
-| | **Keep whole blocks, and an overhang beside each size** | Two bytes in a state, a snapshot and an export |
-| A pipe | Copy it to a file first | The host needs room for the disk. Formats that are read out of order still do this |
-| | Demand `--size` | Not every source tells it |
-| | **Grow the volume with each 32 MiB** | A call and a connection for each piece |
-| The policy | Set it in the copy's XML | It belongs to the guest's device, which QEMU can't change while it runs |
-| | Leave it for the next boot | The guest is unprotected until then |
-| | **Save and restore the guest with it, before the copy** | The guest is paused, so the operator must allow it |
+| Option | Why not |
+| --- | --- |
+| Rewrite each disk that is on a volume, by its target, as 0.4.0 did | It [strips formats](bugs/L914-move-in-strips-a-volumes-format.md), and [misses a renamed disk](bugs/L915-move-in-leaves-the-old-image-in-the-definition.md) |
+| Change the definition before the switch | A copy that is in step still lags, so a guest that stops then boots without its last writes |
+| Refuse any definition that differs from the running domain | An edit can come after a run has been killed, and the next run could then correct nothing |
+| Note the moves in the definition | `virsh define` replaces it, notes and all |
+| Note them in the running domain's metadata | Chosen |
 
 ## Decision
 
-The last of each. No host serves the overhang, so it stays zeros, and replicas need not know of it. Backups pad and clip the last block at their edge, so their format is as it was.
+Before it copies, the command notes each old source and its export in the running domain. That lasts as long as the QEMU that can say whether the disk has switched, and needs no controller.
 
-`move-in` marks its volumes as unfinished until every mirror is in step, and only then switches. After a failure it deletes only what libvirt shows the guest not to use.
+Every run begins and ends by settling. It asks QEMU which noted disks are on their volumes, replaces those sources in the definition, and reads that back. The notes go once all three agree.
+
+A disk that the definition lacks may have been plugged in, and can move. But if the definition also has a disk that the guest lacks, that may be the same data under another name, and the command refuses.
+
+## What went wrong
+
+See [L870](bugs/L870-libvirt-misses-a-switch.md) for a switch that libvirt misses. If the guest stops after a switch and before any run has settled it, the notes go with it, and the operator must look.

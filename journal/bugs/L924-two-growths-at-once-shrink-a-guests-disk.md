@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+The shrinking could not be shown. Growths from different machines now take turns all the same.
 
 ## Who found it
 
@@ -10,16 +10,23 @@ A reviewer, by reading.
 
 ## How it showed
 
-Two commands on different machines grow one disk. If the smaller size reaches QEMU last, the guest's disk shrinks.
+It didn't. We gave QEMU 7.2 the order that the slower growth would give: `block_resize` to 128 MiB, on a disk of 256 MiB. The disk kept its size, and its end could be read.
+We tried NBD alone and under `raw`, `luks`, `throttle` and `copy-on-read`, and a block device alone and under `raw`. Only a regular file shrank.
 
 ## Cause
 
-The note that a growth leaves in QEMU does not keep a second growth out (`baton/src/guest.rs`).
+QEMU can't shrink an export or a block device, and takes the size from that afterwards. `volume grow` refuses [any stack with a size of its own](L76-a-growth-shrinks-a-guests-disk.md).
 
-## Proposed fix
+But the lock among growths covered one machine. So by reading, a second machine's growth could end the first one's pause early, or remove the note that holds a migration back.
 
-Make that note exclusive.
+## Fix
 
-## Test
+The note in QEMU is exclusive, and names its machine. A growth replaces its own machine's note at once, since it has that machine's lock. It waits for another's for 40 s, and then takes that growth for killed.
 
-None. It needs two commands stopped at chosen steps, beside a guest.
+## What it cost
+
+After a growth has been killed, the next one from another machine waits for 40 s.
+
+## Tests
+
+`a_late_order_of_a_smaller_growth_does_not_shrink_a_guests_disk` pins what QEMU does. `a_growth_waits_for_that_of_another_machine` fails without the fix.

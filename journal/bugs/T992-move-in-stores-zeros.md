@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Open.
 
 ## Who found it
 
@@ -20,7 +20,9 @@ That comes from reading the code, and no fix has confirmed it.
 
 ## Proposed fix
 
-Have QEMU detect them as it copies.
+Have the agent look for zeros in writes to an unfinished volume.
+
+QEMU could detect them, but as far as we know libvirt 9.0 takes `detect_zeroes` only from the running disk, where it can't be changed. Reopening the copy's node behind libvirt's back would race with the copy. Neither was tried.
 
 ## Test
 

@@ -215,6 +215,12 @@ pub fn is_exporter(name: &str) -> bool {
     is_scaffolding(name) && name.starts_with("unfinished-export-")
 }
 
+/// Before version 21, only a filler's volumes can be marked as unfinished. This one stands for a VM that
+/// fills its own new disks, and so may attach them.
+pub fn filler_for_vm(vm: &str) -> String {
+    format!("unfinished-import-{:016x}", baton_proto::checksum(vm.as_bytes()))
+}
+
 pub const STANDBY_PREFIX: &str = "standby-";
 
 /// Whether this names a standby's id, or the attachment and the snapshot of one of its updates.

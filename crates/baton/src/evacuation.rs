@@ -12,9 +12,10 @@ use futures_util::{FutureExt, StreamExt, stream};
 use serde::Serialize;
 
 use crate::error::Error;
+use crate::libvirt::Domain;
 use crate::output::{Output, Row, or_dash};
 use crate::remote::Remote;
-use crate::tool::{Interruptions, VIRSH, VIRSH_MIGRATE};
+use crate::tool::{Interruptions, VIRSH_MIGRATE};
 
 /// So that one destination which takes no guest, and thus stays the emptiest, stops nothing.
 const DESTINATIONS_TRIED: usize = 2;
@@ -210,9 +211,9 @@ impl Evacuate {
                 break output?;
             } else if is_interrupted.get() {
                 // Without a terminal, virsh ignores SIGINT. libvirt refuses this once it is too late.
-                drop(
-                    VIRSH.run(|it| it.args(["--connect", &source, "domjobabort", &vm.name])).await,
-                );
+                if let Ok(domain) = Domain::find(&vm.name, Some(source.clone())).await {
+                    drop(domain.virsh("domjobabort", &[]).await);
+                }
             }
         };
         let said = String::from_utf8_lossy(&output.stderr).replace("baton-virsh-migrate: ", "");

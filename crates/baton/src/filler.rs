@@ -83,6 +83,22 @@ impl<'a> Filler<'a> {
     }
 }
 
+/// The creator of an unfinished volume that this VM is to attach, and to fill by a mirror.
+pub async fn creator_for_vm(
+    api: &Client,
+    vm: &str,
+) -> std::result::Result<String, crate::error::Error> {
+    if has_marks(api).await? {
+        Ok(vm.into())
+    } else if Filler::new(api, "import").await?.marks {
+        Ok(baton_api::filler_for_vm(vm))
+    } else {
+        let why =
+            "a controller is too old to keep a half-copied disk out of backups: upgrade each first";
+        Err(crate::error::Error::Conflict(why.into()))
+    }
+}
+
 /// Whether the cluster's volumes can say what backup they follow.
 pub async fn has_marks(api: &Client) -> Result<bool> {
     Ok(api.versions().await?.cluster >= Version::RESTORED_VOLUMES.0)

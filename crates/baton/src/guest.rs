@@ -1,5 +1,6 @@
 //! Showing a running guest that its disk has grown (journal/growing-under-a-guest.md).
 
+use std::fs;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
@@ -13,6 +14,7 @@ use tokio::process::Command;
 use tokio::time::sleep;
 
 use crate::error::Error;
+use crate::libvirt::Domain;
 use crate::qemu::{Monitor, QEMU_PATIENCE, items};
 use crate::tool::{Interruptions, take_turn};
 
@@ -21,10 +23,13 @@ const AGENT_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a paused guest's QEMU has to connect anew.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(5);
+/// How long another machine's growth may take before it counts as killed.
+const GROWTH_MAX: Duration = Duration::from_secs(QEMU_PATIENCE.as_secs() + 10);
+const GROWTH_POLL: Duration = Duration::from_millis(100);
 const PROBE_NODE: &str = "baton-probe";
 /// An object that QEMU has while a growth keeps its guest paused, so that any later one can end the pause.
 const PAUSE_NOTE: &str = "baton-pause";
-/// One that it has while a growth is at work on it. `baton-virsh-migrate` waits for that to end.
+/// One that it has while a growth is at work on it. Other growths and `baton-virsh-migrate` wait for that to end.
 const GROWTH_NOTE: &str = "baton-growth";
 
 #[derive(clap::Args)]
@@ -88,12 +93,15 @@ impl Options {
 
     /// `None` if no guest is named, or it need not be told.
     pub async fn find<'a>(
-        self,
+        mut self,
         api: &'a Client,
         volume: &Volume,
     ) -> Result<Option<GuestDisk<'a>>, Error> {
         if self.domain.is_none() && self.qmp.is_none() {
             return Ok(None);
+        }
+        if let Some(domain) = &mut self.domain {
+            *domain = Domain::find(domain, None).await?.uuid().into();
         }
         let mut monitor = self.connect().await?;
         let name = &volume.name;
@@ -136,13 +144,7 @@ impl Options {
                          volume without --domain or --qmp"
                     )));
                 }
-                if !monitor.is_active(disk).await? {
-                    return Err(Error::Conflict(
-                        "that guest has not run since it was migrated, and its QEMU would crash if \
-                         a disk grew: repeat this once it has run"
-                            .into(),
-                    ));
-                }
+                monitor.check_holds(&[disk]).await?;
                 let all = monitor.ask("query-named-block-nodes", json!({})).await?;
                 let stack = items(&all).filter(|it| it["file"].as_str().is_some_and(is_volume));
                 let header = |node: &Value| {
@@ -179,8 +181,8 @@ fn overtaken() -> Error {
     )
 }
 
-fn text_of_note() -> Value {
-    json!({ "path": format!("/objects/{PAUSE_NOTE}"), "property": "identity" })
+fn text_of_note(id: &str) -> Value {
+    json!({ "path": format!("/objects/{id}"), "property": "identity" })
 }
 
 fn inserted(disks: &Value) -> impl Iterator<Item = &Value> {
@@ -204,20 +206,45 @@ fn maps_straight(driver: &Value, file: &str) -> bool {
 
 impl GuestDisk<'_> {
     pub async fn show_size(self, volume: &Volume) -> Result<(), Error> {
-        // QEMU can't be told only to grow a disk, so no other growth may come between a look and an order.
-        // Nor may that of another disk end this one's pause.
+        // No other growth may end this one's pause, or remove its note.
         let turn = take_turn(("grow", &self.vm), || ()).await?;
+        self.take_note().await?;
         let mut interruptions = None;
         let resized = self.resize(volume, &turn, &mut interruptions).await;
         let resumed = async {
             let mut monitor = self.guest.connect().await?;
+            let ended = monitor.end_pause().await;
             monitor.drop_note(GROWTH_NOTE).await;
-            monitor.end_pause().await
+            ended
         };
         resized.and(resumed.await)?;
         match interruptions {
             Some(mut interruptions) => interruptions.pause(RETRY).await,
             None => Ok(()),
+        }
+    }
+
+    /// The turn keeps this machine's growths out, and the note those of others. So a note that names this
+    /// machine is a killed growth's.
+    async fn take_note(&self) -> Result<(), Error> {
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        let machine = format!("{} {}", boot.trim(), fs::read_link("/proc/self/ns/net")?.display());
+        let began = Instant::now();
+        loop {
+            // A QMP socket takes one client at a time, so it is not kept while this waits.
+            let mut monitor = self.guest.connect().await?;
+            let is_overdue = began.elapsed() > GROWTH_MAX;
+            let holder = monitor.ask("qom-get", text_of_note(GROWTH_NOTE)).await;
+            if is_overdue || holder.is_ok_and(|it| it == machine) {
+                monitor.drop_note(GROWTH_NOTE).await;
+            }
+            match monitor.add_note(GROWTH_NOTE, &machine).await {
+                // QEMU has answered, so it has another's note, or had until just now.
+                Err(_) if !is_overdue => monitor.status().await?,
+                added => return added,
+            };
+            drop(monitor);
+            sleep(GROWTH_POLL).await;
         }
     }
 
@@ -231,8 +258,7 @@ impl GuestDisk<'_> {
         let (nodes, size) = (&self.nodes, volume.size_bytes - self.header_bytes);
         let mut monitor = self.guest.connect().await?;
         // libvirt would not resume a guest that is migrating. The script begins its migration and then
-        // looks for this note, so one of the two sees the other.
-        monitor.add_note(GROWTH_NOTE).await?;
+        // looks for our note, so one of the two sees the other.
         if self.api.attachment(&self.vm).await?.migration.is_some() {
             return Err(overtaken());
         }
@@ -300,6 +326,21 @@ impl Redial {
 }
 
 impl Monitor {
+    /// Refuses a guest that is arriving, leaving or growing, or has left. To save such a guest, or to copy its
+    /// disks, could crash its QEMU or keep a stale copy.
+    pub async fn check_settled(&mut self) -> Result<(), Error> {
+        let refuse = |why: &str| Err(Error::Conflict(format!("that guest {why}")));
+        if self.is_migrating().await? || self.status().await? == "inmigrate" {
+            return refuse("is being migrated or saved: repeat this once that has ended");
+        } else if self.has_note(GROWTH_NOTE).await? || self.has_note(PAUSE_NOTE).await? {
+            return refuse(
+                "has a disk that is growing: let `baton volume grow` end, or repeat that",
+            );
+        }
+        let disks = self.ask("query-block", json!({})).await?;
+        self.check_holds(&Vec::from_iter(inserted(&disks).filter(|it| it.is_object()))).await
+    }
+
     async fn is_migrating(&mut self) -> Result<bool, Error> {
         let migration = self.ask("query-migrate", json!({})).await?;
         let status = migration["status"].as_str();
@@ -308,21 +349,34 @@ impl Monitor {
 
     /// A migration leaves a disk inactive at both ends, until the guest next runs. Before version 10,
     /// QEMU's only sign of that is that the disk's device has no permission on it.
-    async fn is_active(&mut self, disk: &Value) -> Result<bool, Error> {
-        if let Some(is_active) = disk["active"].as_bool() {
-            return Ok(is_active);
-        }
-        let graph = self.ask("x-debug-query-block-graph", json!({})).await?;
+    async fn check_holds(&mut self, disks: &[&Value]) -> Result<(), Error> {
+        let graph = match disks.iter().all(|it| it["active"].is_boolean()) {
+            true => Value::Null,
+            false => self.ask("x-debug-query-block-graph", json!({})).await?,
+        };
         let is_used = |node: &Value| {
             items(&graph["edges"]).any(|it| it["child"] == node["id"] && it["perm"] != json!([]))
         };
-        Ok(items(&graph["nodes"]).any(|it| it["name"] == disk["node-name"] && is_used(it)))
+        let is_active = |disk: &&Value| {
+            disk["active"].as_bool().unwrap_or_else(|| {
+                items(&graph["nodes"]).any(|it| it["name"] == disk["node-name"] && is_used(it))
+            })
+        };
+        match disks.iter().all(is_active) {
+            true => Ok(()),
+            false => Err(Error::Conflict(
+                "that guest has not run since it was migrated, and its QEMU would crash if a disk \
+                 changed: repeat this once it has run. If it has left this host, don't resume it here"
+                    .into(),
+            )),
+        }
     }
 
     async fn pause(&mut self) -> Result<(), Error> {
-        self.add_note(PAUSE_NOTE).await?;
+        self.drop_note(PAUSE_NOTE).await;
+        self.add_note(PAUSE_NOTE, "").await?;
         self.order("stop", "suspend").await?;
-        let mut text = text_of_note();
+        let mut text = text_of_note(PAUSE_NOTE);
         text["value"] = self.progress().await?.into();
         self.ask("qom-set", text).await.map(drop)
     }
@@ -336,11 +390,16 @@ impl Monitor {
         Ok(())
     }
 
-    async fn add_note(&mut self, id: &str) -> Result<(), Error> {
-        self.drop_note(id).await;
+    /// Fails if there is one already.
+    async fn add_note(&mut self, id: &str, text: &str) -> Result<(), Error> {
         // This type does nothing unless it is used, and holds a string.
-        let note = json!({ "qom-type": "authz-simple", "id": id, "identity": "" });
+        let note = json!({ "qom-type": "authz-simple", "id": id, "identity": text });
         self.ask("object-add", note).await.map(drop)
+    }
+
+    async fn has_note(&mut self, id: &str) -> Result<bool, Error> {
+        let objects = self.ask("qom-list", json!({ "path": "/objects" })).await?;
+        Ok(items(&objects).any(|it| it["name"] == id))
     }
 
     /// There may be none.
@@ -350,11 +409,10 @@ impl Monitor {
 
     /// Ends a pause that another process has left. If the guest has run since, the pause is somebody else's.
     async fn end_pause(&mut self) -> Result<(), Error> {
-        let objects = self.ask("qom-list", json!({ "path": "/objects" })).await?;
-        if items(&objects).all(|it| it["name"] != PAUSE_NOTE) {
+        if !self.has_note(PAUSE_NOTE).await? {
             return Ok(());
         }
-        let noted = self.ask("qom-get", text_of_note()).await?;
+        let noted = self.ask("qom-get", text_of_note(PAUSE_NOTE)).await?;
         if noted == "" || noted == self.progress().await? {
             return self.resume().await;
         }

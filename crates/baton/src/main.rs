@@ -24,6 +24,7 @@ mod host;
 mod hypervisor;
 mod image;
 mod install;
+mod libvirt;
 mod local_paths;
 mod logging;
 mod migration;

@@ -92,7 +92,7 @@ async fn paused_domains(uri: &str, vms: &[Attachment]) -> Result<Vec<Monitor>, E
 
 /// Whether the text has the path of one of the VM's sockets or block devices. QEMU may reach their folder
 /// by another path.
-fn names_disk_of(vm: &Attachment, text: &str) -> bool {
+pub fn names_disk_of(vm: &Attachment, text: &str) -> bool {
     let sockets =
         vm.exports.values().filter_map(|uri| Path::new(socket_of(uri)?).file_name()?.to_str());
     sockets.into_iter().any(|socket| {

@@ -58,6 +58,9 @@ enum Verb {
         // is not known yet. Give it unless the VM needs more than a core's I/O (journal/blast-radius.md).
         #[arg(long, value_name = "VOLUME")]
         beside: Option<String>,
+        /// This VM is to fill it by a mirror. Until `volume finish`, it is not snapshotted or backed up
+        #[arg(long, value_name = "VM", conflicts_with = "from")]
+        unfinished_for: Option<String>,
     },
     /// Move a volume that is still nearly empty to the nodes of another disk of its VM
     Move {
@@ -116,7 +119,7 @@ enum Verb {
     History { name: String },
     /// Create a volume from an image (raw, qcow2, vmdk, vhdx, vhd or vdi), or from a chain of backups
     Import(image::Import),
-    /// Declare an unfinished volume whole, if its restore or import has said that it is
+    /// Declare an unfinished volume whole, if its restore, import or mirror has said that it is
     Finish { name: String },
     /// Write a volume that is not attached to an image (raw, qcow2, vmdk, vhdx, vhd or vdi)
     ///
@@ -202,13 +205,18 @@ impl Volumes {
 impl Verb {
     async fn run(self, api: &Client, out: Output) -> Result<(), Error> {
         match self {
-            Self::Create { name, size: size_bytes, from, beside } => {
+            Self::Create { name, size: size_bytes, from, beside, unfinished_for } => {
                 let from = match from {
                     Some(from) => Some(origin(api, &from).await?),
                     None => None,
                 };
+                let creator = match unfinished_for {
+                    Some(vm) => Some(crate::filler::creator_for_vm(api, &vm).await?),
+                    None => None,
+                };
+                let unfinished = creator.is_some();
                 let new =
-                    baton_api::NewVolume { name, size_bytes, from, beside, ..Default::default() };
+                    baton_api::NewVolume { name, size_bytes, from, beside, creator, unfinished };
                 out.one(api.create(&new).await?)
             }
             Self::Finish { name } => {

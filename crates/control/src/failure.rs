@@ -164,7 +164,7 @@ pub enum Failure {
     )]
     Unpromoted { volume: String, standby: String },
     #[error(
-        "volume {0} is unfinished: a restore, an import or a standby has yet to fill it. Wait for that to end. If it \
+        "volume {0} is unfinished: a restore, an import, a mirror or a standby has yet to fill it. Wait for that to end. If it \
          was killed, delete the volume and any attachment that it has, and run it again"
     )]
     HalfFilled(String),

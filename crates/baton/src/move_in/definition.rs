@@ -1,11 +1,18 @@
 //! The disks in a libvirt domain's XML, and the changes that put one on a volume.
 
+use std::io::Write;
 use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::{fmt, fs};
 
 use roxmltree::{Document, Node};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use tempfile::NamedTempFile;
 
 use crate::error::Error;
 use crate::hypervisor::{in_xml, libvirt_source};
+use crate::libvirt::Domain;
 use crate::tool::VIRSH;
 
 /// What says where a disk's data is, and how it is read.
@@ -14,20 +21,54 @@ const OF_THE_SOURCE: [&str; 5] = ["driver", "source", "backingStore", "auth", "m
 const OF_THE_OLD_DRIVER: [&str; 5] =
     ["io", "copy_on_read", "detect_zeroes", "discard_no_unref", "rerror_policy"];
 const STOP: (&str, &str) = ("error_policy", "stop");
+/// The elements of a `<source>`, and their attributes, that tell its data from any other.
+const OF_THE_PLACE: [&str; 5] = ["source", "host", "address", "snapshot", "slice"];
+const PLACE_ATTRIBUTES: &str = "file dev dir path pool volume protocol name query port socket \
+                                namespace domain bus slot function offset size";
+
+/// Where a disk's data is. Unlike the disk's target, it is the same in the running domain and in an edited definition.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Source(String);
+
+impl fmt::Display for Source {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl Source {
+    fn of(source: Node) -> Self {
+        let parts = source.descendants().filter(|it| OF_THE_PLACE.contains(&it.tag_name().name()));
+        let words = parts.flat_map(|part| {
+            PLACE_ATTRIBUTES.split(' ').filter_map(move |key| {
+                let value = part.attribute(key)?;
+                let real = matches!(key, "file" | "dev").then(|| fs::canonicalize(value).ok());
+                Some(real.flatten().map_or(value.into(), |it| it.display().to_string()))
+            })
+        });
+        Self(Vec::from_iter(words).join(" "))
+    }
+}
 
 /// An NBD export on a Unix socket.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Export {
     pub volume: String,
     pub socket: String,
 }
 
 impl Export {
-    /// Whether QEMU's name of a disk's file, a URI or JSON, is this. Several volumes share a socket.
+    /// Whether QEMU's name of a disk's file, a URI or JSON, is this. An overlay's name has its backing file's too.
     pub fn is_named_by(&self, file: &str) -> bool {
         let Self { volume, socket } = self;
-        let names = [format!("///{volume}?"), format!("\"export\": \"{volume}\"")];
-        file.contains(socket) && names.iter().any(|it| file.contains(it))
+        let Some(json) = file.strip_prefix("json:") else {
+            return file == format!("nbd+unix:///{volume}?socket={socket}");
+        };
+        let top = serde_json::from_str::<Value>(json).unwrap_or_default();
+        std::iter::successors(Some(&top), |node| node.get("file")).any(|node| {
+            let path = node.get("server.path").unwrap_or(&node["server"]["path"]);
+            node["export"] == *volume && path == socket
+        })
     }
 }
 
@@ -37,15 +78,20 @@ pub struct Disk {
     /// The id of its device in QEMU, while the guest runs.
     pub alias: Option<String>,
     pub export: Option<Export>,
-    /// QEMU has switched it to that export, and libvirt still shows its old source.
-    pub is_switch_missed: bool,
+    pub source: Source,
+    /// Its `<source>` element.
+    pub source_xml: String,
+    /// Such as `raw` or `qcow2`.
+    pub format: String,
+    /// Its data doesn't pass through QEMU.
+    pub is_vhost_user: bool,
     /// A block job is copying it.
     pub is_mirrored: bool,
     /// That copy is whole, and gets each new write.
     pub is_in_step: bool,
     /// An I/O error pauses the guest, which then loses nothing.
     pub stops_on_error: bool,
-    /// It is read-only, or other guests use it too.
+    /// It is read-only or transient, or other guests use it too.
     pub is_shared: bool,
     pub is_encrypted: bool,
 }
@@ -53,6 +99,19 @@ pub struct Disk {
 pub struct Definition(String);
 
 impl Definition {
+    /// The running domain, or the definition of one that is stopped.
+    pub async fn current(domain: &Domain) -> Result<Self, Error> {
+        Self::parse(domain.virsh("dumpxml", &["--security-info"]).await?)
+    }
+
+    /// What its next boot will have. A transient domain has none.
+    pub async fn next(domain: &Domain) -> Result<Option<Self>, Error> {
+        if !domain.is_persistent().await? {
+            return Ok(None);
+        }
+        Self::parse(domain.virsh("dumpxml", &["--inactive", "--security-info"]).await?).map(Some)
+    }
+
     pub fn parse(xml: String) -> Result<Self, Error> {
         Document::parse(&xml)
             .map_err(|error| VIRSH.failed(format!("its XML is malformed: {error}")))?;
@@ -66,21 +125,85 @@ impl Definition {
     pub fn disks(&self) -> Vec<Disk> {
         let describe = |(target, disk): (&str, Node)| {
             let driver = |name| child(disk, "driver").and_then(|it| it.attribute(name));
+            let source = child(disk, "source");
             Disk {
                 target: target.into(),
                 alias: child(disk, "alias").and_then(|it| it.attribute("name")).map(Into::into),
                 export: export(disk),
-                is_switch_missed: false,
+                source: source.map(Source::of).unwrap_or_default(),
+                source_xml: source.map_or("", |it| &self.0[it.range()]).into(),
+                format: driver("type").unwrap_or("raw").into(),
+                is_vhost_user: disk.attribute("type") == Some("vhostuser"),
                 is_mirrored: child(disk, "mirror").is_some(),
                 is_in_step: child(disk, "mirror")
                     .is_some_and(|it| it.attribute("ready") == Some("yes")),
                 stops_on_error: driver("error_policy") == Some("stop")
                     && driver("rerror_policy").is_none_or(|it| it == "stop"),
-                is_shared: child(disk, "readonly").or(child(disk, "shareable")).is_some(),
+                is_shared: ["readonly", "shareable", "transient"]
+                    .iter()
+                    .any(|it| child(disk, it).is_some()),
                 is_encrypted: disk.descendants().any(|it| it.has_tag_name("encryption")),
             }
         };
         disks(&self.document()).map(describe).collect()
+    }
+
+    /// How often it would open that source: as a disk, a CD or a backing file.
+    pub fn uses_of(&self, source: &Source) -> usize {
+        let document = self.document();
+        let is_opened = |it: &Node| {
+            it.has_tag_name("source") && matches!(parent_name(*it), "disk" | "backingStore")
+        };
+        document.descendants().filter(is_opened).filter(|it| Source::of(*it) == *source).count()
+    }
+
+    /// The text of the metadata in that namespace.
+    pub fn metadata(&self, uri: &str) -> Option<String> {
+        let document = self.document();
+        let element = document.descendants().find(|it| it.tag_name().namespace() == Some(uri))?;
+        element.text().map(Into::into)
+    }
+
+    /// The files, folders and sockets that a new QEMU needs for this domain.
+    pub fn paths(&self) -> Vec<PathBuf> {
+        fn path<'a>(node: Node<'a, '_>) -> Option<&'a Path> {
+            let attribute = |name| node.attribute(name).map(Path::new);
+            let kind = node.parent()?.attribute("type").unwrap_or_default();
+            match (parent_name(node), node.tag_name().name()) {
+                ("os", "kernel" | "initrd" | "dtb" | "loader" | "nvram")
+                | ("acpi", "table")
+                | ("devices", "emulator")
+                | ("source", "path") => node.text().map(Path::new),
+                ("disk" | "backingStore" | "filesystem" | "nvram" | "input", "source") => {
+                    ["file", "dev", "dir", "path", "socket", "evdev"]
+                        .into_iter()
+                        .find_map(attribute)
+                }
+                ("source", "host") => attribute("socket"),
+                (_, "rom" | "entry") => attribute("file"),
+                // QEMU creates these.
+                (_, "log") => attribute("file")?.parent(),
+                (_, "source") if kind == "file" => attribute("path")?.parent(),
+                (_, "source") if matches!(node.attribute("mode"), Some("connect" | "client")) => {
+                    attribute("path")
+                }
+                (_, "source") if kind == "dev" => attribute("path"),
+                _ => None,
+            }
+        }
+        let document = self.document();
+        let own = document.descendants().filter(|it| it.tag_name().namespace().is_none());
+        own.filter_map(path).filter(|it| it.is_absolute()).map(Into::into).collect()
+    }
+
+    /// The values of these attributes, in all elements of that name.
+    pub fn values(&self, element: &str, attributes: &[&str]) -> Vec<String> {
+        let document = self.document();
+        let named = document.descendants().filter(|it| it.tag_name() == element.into());
+        named
+            .filter_map(|it| attributes.iter().find_map(|key| it.attribute(*key)))
+            .map(Into::into)
+            .collect()
     }
 
     /// Changes only what an I/O error on this disk does.
@@ -132,6 +255,17 @@ fn export(disk: Node) -> Option<Export> {
     let source = child(disk, "source").filter(|it| it.attribute("protocol") == Some("nbd"))?;
     let (volume, socket) = (source.attribute("name")?, child(source, "host")?.attribute("socket")?);
     Some(Export { volume: volume.into(), socket: socket.into() })
+}
+
+/// A definition can hold passwords.
+pub fn private_file(text: &str) -> Result<NamedTempFile, Error> {
+    let mut file = NamedTempFile::new()?;
+    file.write_all(text.as_bytes())?;
+    Ok(file)
+}
+
+fn parent_name<'a>(of: Node<'a, '_>) -> &'a str {
+    of.parent().map_or("", |it| it.tag_name().name())
 }
 
 fn child<'a, 'b>(of: Node<'a, 'b>, name: &str) -> Option<Node<'a, 'b>> {
@@ -189,5 +323,18 @@ mod tests {
         };
         assert_eq!(has(&["queues='4'", "a&amp;b", "<boot order='1'/>", "cdrom"]), [true; 4]);
         assert_eq!(has(&["rbd", "ceph", "writeback", "report"]), [false; 4]);
+    }
+
+    #[test]
+    fn an_overlay_on_a_volume_is_not_taken_for_that_volume() {
+        let export = Export { volume: "root".into(), socket: "/1.sock".into() };
+        let nbd = r#"{"driver": "nbd", "export": "root", "server.path": "/1.sock"}"#;
+        let raw = format!(r#"{{"driver": "raw", "file": {nbd}}}"#);
+        assert!(
+            export.is_named_by(&format!(r#"json:{{"driver": "copy-on-read", "file": {raw}}}"#))
+        );
+        assert!(export.is_named_by("nbd+unix:///root?socket=/1.sock"));
+        let overlay = format!(r#"json:{{"backing": {raw}, "file": {{"filename": "/top"}}}}"#);
+        assert!(!export.is_named_by(&overlay));
     }
 }

@@ -1,32 +1,37 @@
 //! `baton attachment move-in`: QEMU mirrors a running guest's disks into new volumes, and switches to them.
 //!
 //! ```text
-//!  errors pause the guest ─▶ volumes, marked unfinished ─▶ mirrors in step ─▶ marks cleared ─▶ switch ─▶ definition
+//!  settle ─▶ plan ─▶ volumes, marked unfinished ─▶ errors pause the guest ─▶ moves noted ─▶ mirrors in step
+//!                                                                   settle ◀─ switch ◀─ marks cleared ◀─┘
 //! ```
 //!
-//! Only QEMU knows which disks have switched. So no volume is deleted once its switch has been ordered, and
-//! a second run leaves alone what has switched.
+//! To settle is to make the definition agree with what has switched, in this run or an earlier one, and to
+//! check that it does. No volume is deleted once its switch has been ordered.
 
 mod definition;
+mod plan;
+mod restart;
+mod switches;
 
-use std::io::Write;
 use std::time::Duration;
 
 use baton_api::{Attachment, Client, Meant, NewVolume, Volume, VolumeChange, socket_of};
 use baton_proto::is_valid_name;
-use serde_json::json;
-use tempfile::NamedTempFile;
 
-use self::definition::{Definition, Disk, Export};
+use self::definition::{Definition, Disk, Export, private_file};
+use self::plan::Copy;
+use self::switches::{Move, Running, check_next_boot, note, redefine};
 use crate::error::Error;
-use crate::filler::has_marks;
+use crate::filler::creator_for_vm;
 use crate::hypervisor::libvirt_source;
+use crate::libvirt::Domain;
 use crate::output::{BYTES, Output};
-use crate::qemu::{Monitor, items};
 use crate::remote::if_found;
-use crate::tool::{Interruptions, VIRSH, check_serves};
+use crate::tool::{Interruptions, VIRSH, check_serves, take_turn};
 
 const POLL: Duration = Duration::from_millis(250);
+/// Enough polls for a libvirt that has crashed to start again.
+const CORRECTIONS_MAX: u32 = 40;
 const MAY_BE_NEWER: &str = "If an earlier run failed as it switched, and the guest has stopped since, \
                             that volume may have writes which the old disk lacks";
 
@@ -51,244 +56,184 @@ pub struct MoveIn {
     connect: Option<String>,
 }
 
-/// A disk that is to move.
-struct Copy {
-    target: String,
-    volume: String,
-    size_bytes: u64,
+struct Run<'a> {
+    options: MoveIn,
+    domain: Domain,
+    api: &'a Client,
+    out: Output,
+}
+
+/// How far a run has come.
+#[derive(Default)]
+struct Progress {
+    /// The new volumes whose switch has not been ordered.
+    made: Vec<Volume>,
+    /// The switches that libvirt has confirmed.
+    switched: Vec<Move>,
 }
 
 impl MoveIn {
     pub async fn run(self, api: &Client, out: Output) -> Result<Attachment, Error> {
         if !is_valid_name(&self.domain) {
-            return Err(Error::Usage(format!(
-                "an attachment's name must be {}",
-                baton_proto::NAME_RULE
-            )));
+            let rule = baton_proto::NAME_RULE;
+            return Err(Error::Usage(format!("an attachment's name must be {rule}")));
         }
+        let domain = Domain::find(&self.domain, self.connect.clone()).await?;
+        let waiting = || eprintln!("Waiting for another move-in of {}.", self.domain);
+        let _turn = take_turn(("move-in", domain.uuid()), waiting).await?;
+        Run { options: self, domain, api, out }.run().await
+    }
+}
+
+impl Run<'_> {
+    async fn run(&self) -> Result<Attachment, Error> {
         let mut interruptions = Interruptions::catch()?;
-        let copies = self.plan(api).await?;
-        let mut made = Vec::new();
-        let moved = async {
-            let attachment = self.attach(api, &copies, &mut made).await?;
-            self.stop_on_errors(&copies, out).await?;
-            for copy in &copies {
-                self.mirror(copy, &attachment, &mut interruptions, out).await?;
+        self.settle(&[]).await?;
+        let copies = self.plan().await?;
+        if !copies.is_empty() {
+            self.check_start(&copies).await?;
+            let mut progress = Progress::default();
+            let moved = self.move_disks(&copies, &mut progress, &mut interruptions).await;
+            // This comes first, since the guest may stop at any time, and the rest waits for controllers.
+            for _ in 0..CORRECTIONS_MAX {
+                if self.correct(&progress.switched).await.is_ok() {
+                    break;
+                }
+                tokio::time::sleep(POLL).await;
             }
-            for volume in made.iter().filter(|it| it.unfinished) {
-                let change = VolumeChange { finished: true, ..VolumeChange::default() };
-                api.meaning(Meant::id(volume.id)).change_volume(&volume.name, &change).await?;
+            if moved.is_err()
+                && let Err(left) = self.undo(&copies, &progress.made).await
+            {
+                eprintln!("Volumes may be left. Run this again before you delete any: {left}");
             }
-            for copy in &copies {
-                made.retain(|it| it.name != copy.volume);
-                self.virsh("blockjob", &["--path", &copy.target, "--pivot"]).await?;
+            let settled = self.settle(&progress.switched).await.map_err(|error| match error {
+                Error::Conflict(_) | Error::Unfinished(_) => error,
+                _ => run_again(error),
+            });
+            if let (Err(error), Err(_)) = (&moved, &settled) {
+                eprintln!("The move has failed: {error}");
             }
-            Ok(())
-        };
-        let moved: Result<(), Error> = moved.await;
-        if moved.is_err()
-            && let Err(left) = self.undo(api, &copies, &made).await
-        {
-            eprintln!("Volumes may be left. Run this again before you delete any: {left}");
+            settled.and(moved)?;
         }
-        // Even after a failure, or the next boot could find a disk as it was before its switch.
-        let attachment = if_found(api.attachment(&self.domain).await);
-        if let Ok(Some(attachment)) = &attachment {
-            let disks = self.redefine(attachment).await.map_err(|error| {
-                Error::Unfinished(format!("{error}. Run this again before the guest next stops"))
-            })?;
-            if let Some(Disk { target, .. }) = disks.iter().find(|it| it.is_switch_missed) {
-                return Err(Error::Unfinished(format!(
-                    "{target} is on its volume, but libvirt has missed that switch. Don't save or migrate \
-                     {}: it would go on with the stale disk. Shut it down, start it on the volume, and \
-                     run this again",
-                    self.domain
-                )));
-            }
-        }
-        moved?;
-        attachment?.ok_or_else(|| Error::Conflict(format!("{} has been detached", self.domain)))
+        let detached = || Error::Conflict(format!("{} has been detached", self.name()));
+        self.attachment().await?.ok_or_else(detached)
     }
 
-    /// Refuses what it can before anything is changed.
-    async fn plan(&self, api: &Client) -> Result<Vec<Copy>, Error> {
-        let attached = if_found(api.attachment(&self.domain).await)?;
-        let disks = self.disks(attached.as_ref()).await?;
-        if !self.is_active().await? {
-            for name in attached.iter().flat_map(|it| &it.volumes) {
-                if !has_volume(&disks, name) && !api.volume(name).await?.unfinished {
-                    let state =
-                        format!("{} is not running, and would start without {name}", self.domain);
-                    return Err(Error::Conflict(format!("{state}. {MAY_BE_NEWER}")));
-                }
+    async fn move_disks(
+        &self,
+        copies: &[Copy],
+        progress: &mut Progress,
+        interruptions: &mut Interruptions,
+    ) -> Result<(), Error> {
+        let moves = self.attach(copies, &mut progress.made).await?;
+        let lax =
+            Vec::from_iter(copies.iter().filter(|it| !it.stops_on_error).map(|it| &*it.target));
+        if !lax.is_empty() {
+            self.check_start(copies).await?;
+            if !self.out.json {
+                let name = self.name();
+                eprintln!("Saving and restoring {name}. If this is cut short, run `virsh start`.");
             }
-            let advice = "Start it, or copy its disks with `baton volume import`";
-            return Err(Error::Conflict(format!("{} is not running. {advice}", self.domain)));
+            restart::stop_on_errors(&self.domain, &lax).await?;
         }
-        if let Some(other) = attached.as_ref().filter(|it| it.host != self.host) {
-            return Err(Error::Conflict(format!("{} is attached to {}", other.name, other.host)));
+        self.check_guest(copies).await?;
+        let earlier = Running::look(&self.domain).await?.map(|it| it.noted()).unwrap_or_default();
+        note(&self.domain, &[earlier, moves.clone()].concat()).await?;
+        for (index, Move { to, .. }) in moves.iter().enumerate() {
+            self.mirror(&copies[index], to).await?;
+            self.wait_until_in_step(&copies[..=index], interruptions).await?;
         }
-        if disks.iter().any(|it| it.is_switch_missed) {
-            return Ok(Vec::new());
+
+        self.check_guest(copies).await?;
+        self.wait_until_in_step(copies, interruptions).await?;
+        for volume in &progress.made {
+            self.finish(volume).await?;
         }
-        let mut wanted = Vec::from_iter(self.disks.iter().map(|it| {
-            it.split_once('=').map_or((&**it, None), |(target, volume)| (target, Some(volume)))
-        }));
-        if wanted.is_empty() {
-            wanted.extend(disks.iter().filter(|it| !it.is_shared).map(|it| (&*it.target, None)));
+        for (copy, it) in copies.iter().zip(moves) {
+            progress.made.retain(|it| it.name != copy.volume);
+            let pivot = ["--path", &copy.target, "--pivot"];
+            self.domain.virsh("blockjob", &pivot).await.map_err(run_again)?;
+            progress.switched.push(it);
         }
-        let mut copies = Vec::<Copy>::new();
-        for (target, volume) in wanted {
-            let refuse = |why: &str| Err(Error::Conflict(format!("{target} {why}")));
-            let Some(disk) = disks.iter().find(|it| it.target == target) else {
-                return Err(Error::Usage(format!("{} has no disk {target}", self.domain)));
-            };
-            let volume = volume.map_or_else(|| format!("{}-{target}", self.domain), Into::into);
-            if attached.as_ref().is_some_and(|it| is_on(disk, it)) {
-                continue;
-            } else if copies.iter().any(|it| it.target == target || it.volume == volume) {
-                return Err(Error::Usage(format!("--disks names {target} or {volume} twice")));
-            } else if disk.is_shared {
-                return refuse("is read-only or shared, and a volume has one guest");
-            } else if disk.is_encrypted {
-                return refuse(
-                    "is encrypted by QEMU, and its copy would not be. Leave it out with --disks",
-                );
-            } else if disk.is_mirrored {
-                return refuse("is being copied already. End that with `virsh blockjob --abort`");
-            } else if let Some(old) = if_found(api.volume(&volume).await)? {
-                let advice = match old.unfinished {
-                    true => "If an earlier run has left it,".into(),
-                    false => format!("{MAY_BE_NEWER}. If it has nothing that you need,"),
-                };
-                return refuse(&format!(
-                    "would go to {volume}, which exists. Name another with --disks. {advice} detach and \
-                     delete it"
-                ));
-            } else if !disk.stops_on_error && !self.allow_pause {
-                return refuse(
-                    "lacks error_policy='stop', so an agent's crash or a full node would give the guest I/O \
-                     errors. A running QEMU can't change that. Add --allow-pause to have the guest saved and \
-                     restored, or first set it by `virsh migrate --xml` or at the guest's next start",
-                );
-            }
-            let said = self.virsh("domblkinfo", &["--device", target]).await?;
-            let capacity =
-                said.lines().find_map(|it| it.strip_prefix("Capacity:")?.trim().parse().ok());
-            let size_bytes =
-                capacity.ok_or_else(|| VIRSH.failed(format!("{target} has no size")))?;
-            copies.push(Copy { target: target.into(), volume, size_bytes });
-        }
-        match copies.is_empty() && attached.is_none() {
-            true => Err(Error::Conflict(format!("{} has no disk to move", self.domain))),
-            false => Ok(copies),
-        }
+        Ok(())
     }
 
     /// Until its mark is cleared, no backup takes a volume for the guest's disk.
-    async fn attach(
-        &self,
-        api: &Client,
-        copies: &[Copy],
-        made: &mut Vec<Volume>,
-    ) -> Result<Attachment, Error> {
-        let (unfinished, old) =
-            (has_marks(api).await?, if_found(api.attachment(&self.domain).await)?);
+    async fn attach(&self, copies: &[Copy], made: &mut Vec<Volume>) -> Result<Vec<Move>, Error> {
+        let (api, name, host) = (self.api, self.name(), &self.options.host);
+        let (creator, old) = (creator_for_vm(api, name).await?, self.attachment().await?);
         for copy in copies {
             let mut lead =
                 old.iter().flat_map(|it| &it.volumes).chain(made.iter().map(|it| &it.name));
             let new = NewVolume {
                 name: copy.volume.clone(),
                 size_bytes: Some(copy.size_bytes),
-                creator: Some(self.domain.clone()),
-                unfinished,
+                creator: Some(creator.clone()),
+                unfinished: true,
                 beside: lead.next().cloned(),
                 from: None,
             };
             made.push(api.create(&new).await?);
         }
-        let names = Vec::from_iter(copies.iter().map(|it| it.volume.as_str()));
+        let volumes = Vec::from_iter(copies.iter().map(|it| it.volume.as_str()));
         let attachment = match old {
-            None => api.attach(&self.domain, &self.host, &names).await?,
+            None => api.attach(name, host, &volumes).await?,
             Some(mut attachment) => {
-                for name in names {
-                    attachment = api.add_disk(&self.domain, name).await?;
+                for volume in volumes {
+                    attachment = api.add_disk(name, volume).await?;
                 }
                 attachment
             }
         };
-        check_serves(&attachment.exports, &self.domain, &self.host).await.map(|()| attachment)
-    }
-
-    /// libvirt keeps the saved guest, so any later `virsh start` resumes it.
-    async fn stop_on_errors(&self, copies: &[Copy], out: Output) -> Result<(), Error> {
-        let mut disks = self.definition(&[]).await?.disks();
-        disks.retain(|disk| {
-            !disk.stops_on_error && copies.iter().any(|it| it.target == disk.target)
-        });
-        if disks.is_empty() {
-            return Ok(());
-        } else if !out.json {
-            eprintln!(
-                "Saving and restoring {}. If this is cut short, run `virsh start`.",
-                self.domain
-            );
-        }
-        self.virsh("managedsave", &[]).await?;
-        let edited = async {
-            let saved = self.virsh("managedsave-dumpxml", &["--security-info"]).await?;
-            let mut saved = Definition::parse(saved)?;
-            disks.iter().for_each(|it| saved.stop_on_errors(&it.target));
-            let file = private_file(saved.as_str())?;
-            self.virsh("managedsave-define", &["--xml", &file.path().to_string_lossy()]).await
+        check_serves(&attachment.exports, name, host).await?;
+        let to_move = |Copy { volume, source, .. }: &Copy| {
+            let socket = attachment.exports.get(volume).and_then(|it| socket_of(it));
+            let socket =
+                socket.ok_or_else(|| Error::Conflict(format!("{volume} has no NBD export")))?;
+            let to = Export { volume: volume.clone(), socket: socket.into() };
+            Ok(Move { from: source.clone(), to })
         };
-        let edited = edited.await;
-        self.virsh("start", &[]).await.map_err(|error| {
-            Error::Unfinished(format!("{error}. The guest is saved, and `virsh start` resumes it"))
-        })?;
-        edited.map(drop)
+        copies.iter().map(to_move).collect()
     }
 
-    /// Returns once the volume has all of the disk, and gets each new write too.
-    async fn mirror(
-        &self,
-        Copy { target, volume, size_bytes }: &Copy,
-        attachment: &Attachment,
-        interruptions: &mut Interruptions,
-        out: Output,
-    ) -> Result<(), Error> {
-        let socket = attachment.exports.get(volume).and_then(|it| socket_of(it));
-        let socket =
-            socket.ok_or_else(|| Error::Conflict(format!("{volume} has no NBD export")))?;
+    async fn mirror(&self, Copy { target, .. }: &Copy, to: &Export) -> Result<(), Error> {
         // A copy onto itself could undo the guest's writes.
-        if has_volume(&self.definition(&[]).await?.disks(), volume) {
+        if has_volume(&Definition::current(&self.domain).await?.disks(), &to.volume) {
             return Err(Error::Conflict(format!("another run has moved {target} meanwhile")));
         }
-        let source = libvirt_source(volume, socket, "");
+        let source = libvirt_source(&to.volume, &to.socket, "");
         let file =
             private_file(&format!("<disk type='network'><driver type='raw'/>{source}</disk>"))?;
         let (xml, bandwidth) =
-            (file.path().to_string_lossy(), self.bandwidth.unwrap_or(0).to_string());
+            (file.path().to_string_lossy(), self.options.bandwidth.unwrap_or(0).to_string());
         let options = ["--reuse-external", "--transient-job", "--bytes", "--bandwidth", &bandwidth];
-        self.virsh("blockcopy", &[&["--path", target, "--xml", &xml], &options[..]].concat())
-            .await?;
-        let bar = out.progress(format!("copying {target}"), *size_bytes, BYTES);
+        let options = [&["--path", target, "--xml", &xml], &options[..]].concat();
+        self.domain.virsh("blockcopy", &options).await.map(drop)
+    }
+
+    /// Returns once each volume has all of its disk, and gets each new write too. A copy can fail even then.
+    async fn wait_until_in_step(
+        &self,
+        copies: &[Copy],
+        interruptions: &mut Interruptions,
+    ) -> Result<(), Error> {
+        let mut bar = None;
         loop {
-            let disks = self.definition(&[]).await?.disks();
-            match disks
-                .iter()
-                .find(|it| it.target == *target)
-                .map(|it| (it.is_mirrored, it.is_in_step))
-            {
-                Some((_, true)) => break,
-                Some((true, false)) => {}
-                _ => {
+            let (disks, mut behind) = (Definition::current(&self.domain).await?.disks(), None);
+            for copy @ Copy { target, .. } in copies {
+                let Some(disk) = disks.iter().find(|it| it.target == *target && it.is_mirrored)
+                else {
                     return Err(VIRSH.failed(format!(
                         "the copy of {target} has failed: see `baton status`, and QEMU's log"
                     )));
-                }
+                };
+                behind = behind.or((!disk.is_in_step).then_some(copy));
             }
-            let job = self.virsh("blockjob", &["--path", target, "--info", "--raw"]).await?;
+            let Some(Copy { target, size_bytes, .. }) = behind else { break };
+            let bar = bar.get_or_insert_with(|| {
+                self.out.progress(format!("copying {target}"), *size_bytes, BYTES)
+            });
+            let job = self.domain.virsh("blockjob", &["--path", target, "--info", "--raw"]).await?;
             let figure = |key| job.lines().find_map(|it| it.trim().strip_prefix(key)?.parse().ok());
             if let Some((done, all)) = figure("cur=").zip(figure("end=")) {
                 bar.set_length(all);
@@ -296,24 +241,40 @@ impl MoveIn {
             }
             interruptions.pause(POLL).await?;
         }
-        bar.finish();
+        bar.inspect(|it| it.finish());
+        Ok(())
+    }
+
+    async fn finish(&self, volume: &Volume) -> Result<(), Error> {
+        let change = VolumeChange { finished: true, ..VolumeChange::default() };
+        self.api.meaning(Meant::id(volume.id)).change_volume(&volume.name, &change).await?;
         Ok(())
     }
 
     /// `made` are the new volumes whose switch has not been ordered.
-    async fn undo(&self, api: &Client, copies: &[Copy], made: &[Volume]) -> Result<(), Error> {
-        for disk in self.definition(&[]).await?.disks() {
-            if disk.is_mirrored && copies.iter().any(|it| it.target == disk.target) {
-                self.virsh("blockjob", &["--path", &disk.target, "--abort"]).await?;
+    async fn undo(&self, copies: &[Copy], made: &[Volume]) -> Result<(), Error> {
+        let api = self.api;
+        if let Some(running) = Running::look(&self.domain).await? {
+            let moves = running.noted();
+            // libvirt may still show the copy of a disk that has switched.
+            let unswitched =
+                Vec::from_iter(moves.iter().filter(|it| running.disk_on(&it.to).is_none()));
+            for disk in running.disks().filter(|it| it.is_mirrored) {
+                if copies.iter().any(|it| it.target == disk.target)
+                    && unswitched.iter().any(|it| it.from == disk.source)
+                {
+                    self.domain.virsh("blockjob", &["--path", &disk.target, "--abort"]).await?;
+                }
             }
         }
-        let disks = self.disks(if_found(api.attachment(&self.domain).await)?.as_ref()).await?;
+        // Somebody else may have ordered a switch.
+        let switched = self.correct(&[]).await?;
+        let disks = Definition::current(&self.domain).await?.disks();
         for Volume { name, id, .. } in made.iter().rev() {
-            // Another run may have switched to it.
-            if has_volume(&disks, name) {
+            if has_volume(&disks, name) || switched.iter().any(|it| it.to.volume == *name) {
                 continue;
             }
-            match if_found(api.attachment(&self.domain).await)? {
+            match self.attachment().await? {
                 Some(it) if it.volumes == [&**name] => {
                     api.meaning(it.meant()).detach(&it.name).await?
                 }
@@ -327,81 +288,91 @@ impl MoveIn {
         Ok(())
     }
 
-    /// Makes the next boot find each disk where the running guest has it, and returns those disks.
-    async fn redefine(&self, attachment: &Attachment) -> Result<Vec<Disk>, Error> {
-        let disks = self.disks(Some(attachment)).await?;
-        let said = self.virsh("dominfo", &[]).await?;
-        if !said.lines().any(|it| it.split_whitespace().eq(["Persistent:", "yes"])) {
-            return Ok(disks);
-        }
-        let mut saved = self.definition(&["--inactive"]).await?;
-        for disk in disks.iter().filter(|it| is_on(it, attachment)) {
-            saved.put_on(&disk.target, disk.export.as_ref().expect("it is on a volume"));
-        }
-        let file = private_file(saved.as_str())?;
-        self.run_virsh(&["define", "--file", &file.path().to_string_lossy()]).await.map(|_| disks)
+    /// Gives the definition each noted disk that has switched, and returns those. It needs no controller.
+    /// `confirmed` are believed only if the guest has stopped, and its notes have gone with it.
+    async fn correct(&self, confirmed: &[Move]) -> Result<Vec<Move>, Error> {
+        let switched = match Running::look(&self.domain).await? {
+            Some(running) => {
+                let noted = running.noted().into_iter();
+                noted.filter(|it| running.disk_on(&it.to).is_some()).collect()
+            }
+            None => confirmed.to_vec(),
+        };
+        redefine(&self.domain, &switched).await.map(|()| switched)
     }
 
-    /// Where the guest has its disks. A libvirt that dies just as it orders a switch later takes that copy
-    /// for aborted. So QEMU is asked about each volume that libvirt does not show.
-    async fn disks(&self, attachment: Option<&Attachment>) -> Result<Vec<Disk>, Error> {
-        let mut disks = self.definition(&[]).await?.disks();
-        let exports = attachment.iter().flat_map(|it| &it.exports).filter_map(|(volume, uri)| {
-            Some(Export { volume: volume.clone(), socket: socket_of(uri)?.into() })
-        });
-        let is_shown = |export: &Export| disks.iter().any(|it| it.export.as_ref() == Some(export));
-        let unshown = Vec::from_iter(exports.filter(|it| !is_shown(it)));
-        if unshown.is_empty() || !self.is_active().await? {
-            return Ok(disks);
-        }
-        let mut qemu = Monitor::Libvirt { domain: self.domain.clone(), uri: self.connect.clone() };
-        for device in items(&qemu.ask("query-block", json!({})).await?) {
-            let [path, file] = [&device["qdev"], &device["inserted"]["file"]]
-                .map(|it| it.as_str().unwrap_or_default());
-            let is_it =
-                |disk: &&mut Disk| path.split('/').any(|id| disk.alias.as_deref() == Some(id));
-            if let Some(export) = unshown.iter().find(|it| it.is_named_by(file))
-                && let Some(disk) = disks.iter_mut().filter(|it| !it.is_mirrored).find(is_it)
-            {
-                (disk.export, disk.is_switch_missed) = (Some(export.clone()), true);
+    /// Succeeds only if QEMU, libvirt and the definition agree on each disk that has switched.
+    async fn settle(&self, confirmed: &[Move]) -> Result<(), Error> {
+        let name = self.name();
+        let mut switched = self.correct(confirmed).await?;
+        let Some(running) = Running::look(&self.domain).await? else { return Ok(()) };
+        let attachment = self.attachment().await?;
+        let mut missed = attachment.as_ref().map(|it| running.missed(it)).unwrap_or_default();
+        missed.retain(|it| !switched.contains(it));
+        redefine(&self.domain, &missed).await?;
+        switched.extend(missed);
+
+        for Move { to, .. } in &switched {
+            // Somebody who switches by hand clears no mark.
+            let volume = self.api.volume(&to.volume).await?;
+            if volume.unfinished {
+                self.finish(&volume).await?;
             }
         }
-        Ok(disks)
+        for Move { to, .. } in &switched {
+            if let Some(Disk { target, .. }) =
+                running.disk_on(to).filter(|it| it.export.as_ref() != Some(to))
+            {
+                return Err(Error::Unfinished(format!(
+                    "{target} is on its volume, but libvirt has missed that switch. Don't save or migrate \
+                     {name}: it would go on with the stale disk. Shut it down, start it on the volume, and \
+                     run this again"
+                )));
+            }
+        }
+
+        let (noted, next) = (running.noted(), Definition::next(&self.domain).await?);
+        for it @ Move { from, to } in
+            noted.iter().chain(confirmed).filter(|it| !switched.contains(it))
+        {
+            let is_gone = running.definition.uses_of(from) == 0;
+            if confirmed.contains(it)
+                || running.disks().any(|it| it.export.as_ref() == Some(to))
+                || is_gone && next.iter().any(|it| it.uses_of(from) > 0)
+            {
+                return Err(Error::Conflict(format!(
+                    "{name} does not run on {0}, though it may have switched to that. So {0} may have \
+                     writes which {from} lacks. Put the newer one in the definition with `virsh edit`",
+                    to.volume
+                )));
+            }
+        }
+        if let Some(next) = &next {
+            check_next_boot(&running.definition, next, attachment.as_ref(), |_| false)?;
+        }
+        let is_open =
+            |it: &&Move| running.disks().any(|disk| disk.source == it.from && disk.is_mirrored);
+        let open = Vec::from_iter(noted.iter().filter(is_open).cloned());
+        if open != noted {
+            note(&self.domain, &open).await?;
+        }
+        Ok(())
     }
 
-    async fn is_active(&self) -> Result<bool, Error> {
-        Ok(self.virsh("domid", &[]).await?.trim() != "-")
+    /// The domain's, and so its attachment's.
+    fn name(&self) -> &str {
+        &self.options.domain
     }
 
-    async fn definition(&self, options: &[&str]) -> Result<Definition, Error> {
-        Definition::parse(self.virsh("dumpxml", &[options, &["--security-info"]].concat()).await?)
+    async fn attachment(&self) -> Result<Option<Attachment>, Error> {
+        if_found(self.api.attachment(self.name()).await)
     }
+}
 
-    async fn virsh(&self, verb: &str, options: &[&str]) -> Result<String, Error> {
-        self.run_virsh(&[&[verb, "--domain", &self.domain], options].concat()).await
-    }
-
-    /// It has a process group of its own, so that Ctrl-C cuts no step in half.
-    async fn run_virsh(&self, words: &[&str]) -> Result<String, Error> {
-        let connect = self.connect.iter().flat_map(|uri| ["--connect", uri]);
-        let said = VIRSH.run(|it| it.env("LC_ALL", "C").process_group(0).args(connect).args(words));
-        Ok(String::from_utf8_lossy(&said.await?).into())
-    }
+fn run_again(error: Error) -> Error {
+    Error::Unfinished(format!("{error}. Run this again before the guest next stops"))
 }
 
 fn has_volume(disks: &[Disk], name: &str) -> bool {
     disks.iter().any(|it| it.export.as_ref().is_some_and(|it| it.volume == name))
-}
-
-fn is_on(disk: &Disk, attachment: &Attachment) -> bool {
-    disk.export.as_ref().is_some_and(|Export { volume, socket }| {
-        attachment.exports.get(volume).and_then(|it| socket_of(it)) == Some(socket)
-    })
-}
-
-/// A definition can hold passwords.
-fn private_file(text: &str) -> Result<NamedTempFile, Error> {
-    let mut file = NamedTempFile::new()?;
-    file.write_all(text.as_bytes())?;
-    Ok(file)
 }

@@ -8,7 +8,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 
 use baton_nbd_client::Client;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::encryption::{OPTIONS, make_luks};
 use crate::harness::{Background, GIB, MIB, TestCluster, run, temporary_folder, wait_until};
@@ -16,8 +16,12 @@ use crate::salvage::name_once_replaced;
 use crate::salvaged_snapshots::wait_until_level;
 
 fn ask(monitor: &str, command: &str) -> Value {
+    order(monitor, json!({ "execute": command }))
+}
+
+fn order(monitor: &str, request: Value) -> Value {
     let mut stream = UnixStream::connect(monitor).unwrap();
-    write!(stream, r#"{{"execute": "qmp_capabilities"}} {{"execute": "{command}"}}"#).unwrap();
+    write!(stream, r#"{{"execute": "qmp_capabilities"}} {request}"#).unwrap();
     let answer =
         |line: String| serde_json::from_str::<Value>(&line).unwrap().get("return").cloned();
     BufReader::new(stream).lines().map(Result::unwrap).filter_map(answer).nth(1).unwrap()
@@ -89,6 +93,18 @@ fn growth_reaches_a_guest_whose_disk_copies_on_read() {
     assert_eq!(size_in_guest(&monitor), 64 * MIB);
     cluster.baton(&format!("volume grow disk --size 128M --qmp {monitor}")).ok();
     assert_eq!(size_in_guest(&monitor), 128 * MIB);
+}
+
+/// L924. This is the last order of a smaller growth that another machine's has overtaken.
+#[test]
+fn a_late_order_of_a_smaller_growth_does_not_shrink_a_guests_disk() {
+    let (cluster, folder) = (TestCluster::start(), temporary_folder());
+    let uri = &cluster.api.vm("vm", "h1", &["disk"], 256 * MIB).exports["disk"];
+    let monitor = folder.path().join("qmp").display().to_string();
+    let _qemu = start_qemu(uri, &monitor, "-blockdev node-name=top,driver=raw,file=disk");
+    let arguments = json!({ "node-name": "top", "size": 128 * MIB });
+    order(&monitor, json!({ "execute": "block_resize", "arguments": arguments }));
+    assert_eq!(size_in_guest(&monitor), 256 * MIB);
 }
 
 /// H440.

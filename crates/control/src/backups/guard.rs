@@ -37,7 +37,9 @@ impl StandbyGuard {
         volume: &Volume,
         attachment: &str,
     ) -> Result<()> {
-        if volume.filler().is_some_and(|filler| filler != attachment) {
+        let is_own =
+            |filler| filler == attachment || filler == baton_api::filler_for_vm(attachment);
+        if !volume.filler().is_none_or(is_own) {
             return Err(Failure::HalfFilled(volume.name.clone()));
         }
         if is_standbys(attachment) {

@@ -11,9 +11,10 @@ use std::{fs, thread};
 
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use serde_json::json;
 use tempfile::TempDir;
 
-use super::{ask, size_in_guest};
+use super::{ask, order, size_in_guest};
 use crate::harness::{Background, MIB, TestCluster, baton, temporary_folder, wait_until};
 
 struct Scene {
@@ -135,6 +136,42 @@ fn a_second_growth_leaves_a_guest_that_an_operator_has_resumed_and_paused_since(
     }
     scene.cluster.baton(&format!("volume grow disk --size 128M --qmp {}", scene.monitor)).ok();
     assert!(!scene.is_running(), "an operator's pause was ended");
+}
+
+/// L924. The command is seen to ask for the note again, on a connection of its own each time.
+#[test]
+fn a_growth_waits_for_that_of_another_machine() {
+    let scene = Scene::start(60, |home| home);
+    let note = json!({ "qom-type": "authz-simple", "id": "baton-growth", "identity": "another" });
+    order(&scene.monitor, json!({ "execute": "object-add", "arguments": note }));
+    let [relay, spare] = ["relay", "spare"].map(|it| format!("{}.{it}", scene.monitor));
+    let (listener, (tell, calls)) = (UnixListener::bind(&relay).unwrap(), mpsc::channel());
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let qemu = UnixStream::connect(&spare).unwrap();
+            tell.send(()).ok();
+            thread::scope(|scope| {
+                scope.spawn(|| io::copy(&mut &qemu, &mut io::LineWriter::new(&client)));
+                io::copy(&mut &client, &mut &qemu).ok();
+                qemu.shutdown(Shutdown::Both).ok();
+            });
+        }
+    });
+    let mut grow = baton(&format!("volume grow disk --size 128M --qmp {relay}"));
+    grow.env("BATON_API", scene.cluster.api()).env("BATON_TOKEN", scene.cluster.token());
+    let mut grow = Background::spawn(&mut grow);
+    wait_until("it had waited, or ended", {
+        let (mut count, grow) = (0, &mut grow);
+        move || {
+            count += calls.try_iter().count();
+            count > 6 || !grow.is_running()
+        }
+    });
+    assert_eq!(size_in_guest(&scene.monitor), 64 * MIB);
+    let note = json!({ "id": "baton-growth" });
+    order(&scene.monitor, json!({ "execute": "object-del", "arguments": note }));
+    grow.wait_for_success();
+    assert_eq!(size_in_guest(&scene.monitor), 128 * MIB);
 }
 
 fn kill_both(command: Pid, pauser: Pid) {

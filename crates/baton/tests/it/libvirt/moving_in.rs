@@ -1,5 +1,7 @@
 //! A guest that runs on files is moved into volumes.
 
+mod definitions;
+
 use baton_api::Volume;
 use rustix::process::Signal;
 
