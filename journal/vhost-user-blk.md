@@ -44,7 +44,7 @@ QEMU's NBD client keeps 16 requests in flight on a disk, so a disk gets 16 divid
 The bold rows. `host/vhost_user` has them, and its requests take the same way through the agent as NBD's, with the same holds, fence, limits and meters.
 
 - A message only changes the connection's settings, and the device then does what those say. So any message can be repeated, and a new agent needs only the settings. An orderly restart is a short crash.
-- A write that lacks room is taken from the ring again each second, so the agent keeps no copy. A fenced one halts its ring.
+- A write that lacks room is read from the guest's memory again each second, so the agent keeps no copy. A fenced one halts its ring.
 - The inflight region says that this QEMU has run the rings. That tells a source which dials again from a destination. It also says where each ring stood if a redial has started it ([L917](bugs/L917-a-paused-destination-takes-the-disks.md)).
 - The `vhost` crate gives the messages' types, and the tests' front end. Its request handler blocks on its socket and keeps state of its own, so it is not used.
 - Memory must be in tmpfs or hugetlbfs, so that no page fault waits for a disk. SIGBUS ends one connection. Unmapping is on another thread.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -14,14 +14,16 @@ OVMF booted a file of 40 MiB by NBD, but not by vhost-user-blk. By reading, Free
 
 ## Cause
 
-The firmware heeds no limit on a request's size, and reads the file with one request. The agent refuses one of over 32 MiB (`host/src/vhost_user/block.rs`).
+The firmware heeds no limit on a request's size, and reads the file with one request. The agent refused one of over 32 MiB (`host/src/vhost_user/block.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+A longer read or write is carried out in parts of 32 MiB, one after the other, so the agent holds no more of it than before. `SIZE_MAX` is now 1 MiB, for FreeBSD, which has not been tried.
 
-Split long requests, and offer a `SIZE_MAX` of 1 MiB, or none.
+## What it cost
 
-## Test
+If a later part fails, the earlier ones have landed, as with any failed write.
 
-The case [`uefi_large_file`](../../crates/baton/tests/cases/uefi_large_file.sh) is expected to fail.
+## Tests
+
+`a_request_longer_than_the_agent_takes_is_carried_out_in_parts`, and the case [`uefi_large_file`](../../crates/baton/tests/cases/uefi_large_file.sh).

@@ -136,6 +136,20 @@ fn a_disk_takes_each_kind_of_request_on_each_queue_and_grows() {
     wait_until("the connection was closed", || vm.is_closed());
 }
 
+/// W935. The read is in the ring at its start, so it also waits for all parts of the write.
+#[test]
+fn a_request_longer_than_the_agent_takes_is_carried_out_in_parts() {
+    let cluster = TestCluster::start();
+    let data = noise(1, 33 * MIB as usize);
+    let shape = Shape { queues: 1, queue_size: 2, request_bytes_max: data.len() as u64 };
+    let mut guest = Guest::new(shape).unwrap();
+    guest.submit(0, 1, Request::Write { offset: 512, data: &data });
+    guest.submit(0, 2, Request::Read { offset: 512, length: data.len() });
+    let mut vm = Vm::resume(guest, &attach(&cluster, "db"));
+    assert_eq!(vm.answer(0).result, Ok(Vec::new()));
+    assert!(vm.answer(0).result == Ok(data));
+}
+
 #[test]
 fn an_attachment_keeps_its_front_end_for_new_disks_and_through_a_rebuild() {
     let cluster = TestCluster::start();

@@ -1,6 +1,7 @@
 //! The virtio block device: what it tells a guest of itself, and the guest's requests.
 //!
-//! A guest can change its memory while that is read. So each descriptor, header and byte of data is read once.
+//! A guest can change its memory while that is read. So each descriptor and header is read once, and the agent
+//! works on a copy of a write's data.
 
 use baton_core::agent::{IO_BYTES_MAX, Io, SECTOR_BYTES};
 use baton_proto::limits::BLOCK_BYTES;
@@ -30,8 +31,10 @@ pub const QUEUE_SIZE_MAX: u16 = 1024;
 
 /// With its header and its status, a request then fits a queue of QEMU's default size.
 const SEGMENTS_MAX: u32 = 126;
-const SEGMENT_BYTES_MAX: u32 = 256 * 1024;
-const _: () = assert!((SEGMENTS_MAX * SEGMENT_BYTES_MAX) as u64 <= IO_BYTES_MAX);
+/// FreeBSD refuses a disk that offers less. It is only advice: UEFI ignores it, and any length is served.
+const SEGMENT_BYTES_MAX: u32 = 1 << 20;
+/// A longer read or write is carried out in parts, one after the other.
+const PART_BYTES: usize = IO_BYTES_MAX as usize;
 const ZEROED_SECTORS_MAX: u32 = (1 << 30) / SECTOR_BYTES as u32;
 const BLOCK_SECTORS: u32 = BLOCK_BYTES as u32 / SECTOR_BYTES as u32;
 /// That of a request's header, and of the range that a discard names.
@@ -67,22 +70,37 @@ pub enum Status {
     Unsupported = VIRTIO_BLK_S_UNSUPP as u8,
 }
 
-#[derive(Debug, PartialEq)]
 pub enum Work {
-    Io(Io),
+    Io(Task),
     GetSerial,
     Refused(Status),
+}
+
+/// What a request has yet to do to the disk.
+pub enum Task {
+    /// It fills the rest of its [`Reply`].
+    Read {
+        offset: u64,
+    },
+    Write {
+        offset: u64,
+        data: Segments,
+    },
+    /// A zeroing or a flush.
+    Whole(Io),
 }
 
 /// Where a request's answer goes.
 pub struct Reply {
     data: Segments,
     status: GuestAddress,
+    /// The length that `data` had at first.
+    room_bytes: usize,
 }
 
 /// Pieces of the guest's memory that are read or written as one stream. None is empty.
 #[derive(Default)]
-struct Segments {
+pub struct Segments {
     list: SmallVec<[(GuestAddress, usize); 2]>,
     next: usize,
 }
@@ -101,29 +119,20 @@ pub fn decode(chain: impl Iterator<Item = Descriptor>, memory: Access) -> Option
     let (last, bytes) = data.list.pop().filter(|_| is_whole)?;
     data.list.extend((bytes > 1).then_some((last, bytes - 1)));
     let status = last.unchecked_add(bytes as u64 - 1);
-    let work = read_work(&mut sent, &data, memory).unwrap_or(Work::Refused(Status::Failed));
-    memory
-        .guest
-        .check_range(status, 1, Permissions::Write)
-        .then_some((work, Reply { data, status }))
+    let work = read_work(sent, memory).unwrap_or(Work::Refused(Status::Failed));
+    let reply = Reply { room_bytes: data.bytes_left(), data, status };
+    memory.guest.check_range(status, 1, Permissions::Write).then_some((work, reply))
 }
 
-fn read_work(sent: &mut Segments, data: &Segments, memory: Access) -> Option<Work> {
+fn read_work(mut sent: Segments, memory: Access) -> Option<Work> {
     let mut header = [0; HEADER_BYTES];
     sent.read(&mut header, memory)?;
     let (kind, mut sector) = ((&header[..]).get_u32_le(), &header[8..]);
     let offset = sector.get_u64_le().checked_mul(SECTOR_BYTES);
-    let fits = |bytes: &usize| *bytes as u64 <= IO_BYTES_MAX;
     Some(Work::Io(match kind {
-        VIRTIO_BLK_T_IN => {
-            Io::Read { offset: offset?, length: Some(data.bytes_left()).filter(fits)? as u64 }
-        }
-        VIRTIO_BLK_T_OUT => {
-            let mut data = vec![0; Some(sent.bytes_left()).filter(fits)?];
-            sent.read(&mut data, memory)?;
-            Io::Write { offset: offset?, data: data.into() }
-        }
-        VIRTIO_BLK_T_FLUSH => Io::Flush,
+        VIRTIO_BLK_T_IN => Task::Read { offset: offset? },
+        VIRTIO_BLK_T_OUT => Task::Write { offset: offset?, data: sent },
+        VIRTIO_BLK_T_FLUSH => Task::Whole(Io::Flush),
         VIRTIO_BLK_T_GET_ID => return Some(Work::GetSerial),
         VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES => {
             sent.read(&mut header, memory).filter(|()| sent.bytes_left() == 0)?;
@@ -137,29 +146,68 @@ fn read_work(sent: &mut Segments, data: &Segments, memory: Access) -> Option<Wor
             };
             let length =
                 (sectors <= ZEROED_SECTORS_MAX).then(|| u64::from(sectors) * SECTOR_BYTES)?;
-            Io::Zero { offset: sector.checked_mul(SECTOR_BYTES)?, length, keeps_space }
+            Task::Whole(Io::Zero { offset: sector.checked_mul(SECTOR_BYTES)?, length, keeps_space })
         }
         _ => return Some(Work::Refused(Status::Unsupported)),
     }))
 }
 
-impl Reply {
-    /// Returns how many bytes it has written.
-    pub fn send(mut self, answer: Result<&[bytes::Bytes], Status>, memory: Access) -> u32 {
-        let room = self.data.bytes_left();
-        let status = match answer {
-            Ok(pieces) if pieces.iter().all(|it| self.data.write(it, memory)) => Status::Ok,
-            Ok(_) => Status::Failed,
-            Err(status) => status,
+impl Task {
+    pub fn changes_data(&self) -> bool {
+        matches!(self, Self::Write { .. } | Self::Whole(Io::Zero { .. }))
+    }
+
+    /// It is the same until it is [finished](Self::finish_part). `None` if its data is not in the guest's memory.
+    pub fn next_part(&self, reply: &Reply, memory: Access) -> Option<Io> {
+        Some(match self {
+            Self::Read { offset } => {
+                Io::Read { offset: *offset, length: reply.data.bytes_left().min(PART_BYTES) as u64 }
+            }
+            Self::Write { offset, data } => {
+                let mut part = vec![0; data.bytes_left().min(PART_BYTES)];
+                data.peek(&mut part, memory)?;
+                Io::Write { offset: *offset, data: part.into() }
+            }
+            Self::Whole(io) => io.clone(),
+        })
+    }
+
+    /// `pieces` are what the part has read. Returns the request's status, unless it has another part.
+    pub fn finish_part(
+        &mut self,
+        pieces: &[bytes::Bytes],
+        reply: &mut Reply,
+        memory: Access,
+    ) -> Option<Status> {
+        let (offset, bytes_left) = match self {
+            Self::Read { offset } => (offset, reply.data.bytes_left()),
+            Self::Write { offset, data } => {
+                let bytes_left = data.bytes_left();
+                data.skip(PART_BYTES);
+                (offset, bytes_left)
+            }
+            Self::Whole(_) => return Some(Status::Ok),
         };
-        (room - self.data.bytes_left()) as u32
+        if !pieces.iter().all(|it| reply.data.write(it, memory)) {
+            return Some(Status::Failed);
+        }
+        *offset = offset.saturating_add(PART_BYTES as u64);
+        (bytes_left <= PART_BYTES).then_some(Status::Ok)
+    }
+}
+
+impl Reply {
+    /// Returns how many bytes have been written to the guest.
+    pub fn send(&self, status: Status, memory: Access) -> u32 {
+        (self.room_bytes - self.data.bytes_left()) as u32
             + u32::from(memory.write(&[status as u8], self.status))
     }
 
-    pub fn send_serial(self, serial: &str, memory: Access) -> u32 {
+    pub fn send_serial(mut self, serial: &str, memory: Access) -> u32 {
         let mut padded = serial.as_bytes().to_vec();
         padded.resize(self.data.bytes_left().min(VIRTIO_BLK_ID_BYTES as usize), 0);
-        self.send(Ok(&[padded.into()]), memory)
+        let status = if self.data.write(&padded, memory) { Status::Ok } else { Status::Failed };
+        self.send(status, memory)
     }
 }
 
@@ -177,12 +225,26 @@ impl Segments {
         Some(piece)
     }
 
-    fn read(&mut self, mut buffer: &mut [u8], memory: Access) -> Option<()> {
+    /// As far as it has any.
+    fn skip(&mut self, mut bytes: usize) {
+        while bytes > 0
+            && let Some((_, skipped)) = self.advance(bytes)
+        {
+            bytes -= skipped;
+        }
+    }
+
+    fn peek(&self, mut buffer: &mut [u8], memory: Access) -> Option<()> {
+        let mut segments = self.list[self.next..].iter();
         while !buffer.is_empty() {
-            let (at, bytes) = self.advance(buffer.len())?;
-            memory.guest.read_slice(buffer.split_off_mut(..bytes)?, at).ok()?;
+            let &(at, bytes) = segments.next()?;
+            memory.guest.read_slice(buffer.split_off_mut(..bytes.min(buffer.len()))?, at).ok()?;
         }
         Some(())
+    }
+
+    fn read(&mut self, buffer: &mut [u8], memory: Access) -> Option<()> {
+        self.peek(buffer, memory).map(|()| self.skip(buffer.len()))
     }
 
     fn write(&mut self, mut data: &[u8], memory: Access) -> bool {

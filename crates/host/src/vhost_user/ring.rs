@@ -7,7 +7,7 @@
 //!
 //! So a write may be carried out twice. A read waits for such repeats, or it could see a block go back for a moment.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use baton_proto::Time;
 use virtio_queue::{Queue, QueueOwnedT, QueueState, QueueT};
 use vm_memory::{Bytes, GuestAddress};
 
-use super::block::{self, QUEUE_SIZE_MAX, Reply, Status, Work};
+use super::block::{self, QUEUE_SIZE_MAX, Reply, Status, Task, Work};
 use super::memory::Access;
 use crate::nbd::Errno;
 
@@ -91,17 +91,16 @@ enum Pace {
     Taking,
     /// A read waits until the repeated write with this cookie is reported.
     Behind(u64),
-    /// A write has lacked room. At that time all that is not reported is taken again.
+    /// A write has lacked room. At that time it is tried again.
     Waiting(Time),
     /// The disk is fenced, or the guest has broken the ring.
     Halted,
 }
 
 enum Progress {
-    Submitted(Reply),
+    Open(Task, Reply),
     /// With the number of bytes that it has written.
     Done(u32),
-    Held,
 }
 
 pub enum Next {
@@ -122,6 +121,8 @@ pub struct Ring {
     requests: VecDeque<(u16, Progress)>,
     /// The cookie of the first of those.
     first: u64,
+    /// The cookies of those with a part to submit: one that has lacked room, or a long request's next.
+    due: BTreeSet<u64>,
     /// Requests with lower cookies were in the ring at its start, and may be repeats.
     fresh_from: u64,
     last_repeated_write: Option<u64>,
@@ -147,6 +148,7 @@ impl Ring {
             queue,
             requests,
             first,
+            due: BTreeSet::new(),
             fresh_from: first + u64::from(waiting),
             last_repeated_write: None,
             pace: Pace::Taking,
@@ -169,7 +171,11 @@ impl Ring {
     }
 
     pub fn has_input(&self) -> bool {
-        self.is_kicked && self.pace == Pace::Taking
+        match self.pace {
+            Pace::Taking => self.is_kicked || !self.due.is_empty(),
+            Pace::Behind(_) => !self.due.is_empty(),
+            Pace::Waiting(_) | Pace::Halted => false,
+        }
     }
 
     pub fn retry_at(&self) -> Option<Time> {
@@ -178,15 +184,14 @@ impl Ring {
 
     pub fn handle_timeout(&mut self, now: Time) {
         if self.retry_at().is_some_and(|at| at <= now) {
-            let count = self.requests.drain(..).len() as u64;
-            self.fresh_from = self.fresh_from.max(self.first + count) + count;
-            self.first += count;
-            self.queue.set_next_avail(self.queue.next_used());
-            (self.pace, self.is_kicked) = (Pace::Taking, true);
+            self.pace = Pace::Taking;
         }
     }
 
     pub fn take(&mut self, serial: &str, may_write: bool, memory: Access) -> Next {
+        if let Some(cookie) = self.due.pop_first() {
+            return self.start_part(cookie, memory);
+        }
         let next = self.try_to_take(serial, may_write, memory).unwrap_or(Next::Broken);
         if matches!(next, Next::Broken) {
             self.pace = Pace::Halted;
@@ -205,30 +210,37 @@ impl Ring {
         let (head, cookie) = (chain.head_index(), self.first + self.requests.len() as u64);
         let has_room = self.requests.len() < self.place.size.into();
         let (work, reply) = block::decode(chain, memory).filter(|_| has_room)?;
-        let (progress, next) = match work {
-            Work::Io(Io::Read { .. })
+        let progress = match work {
+            Work::Io(Task::Read { .. })
                 if let Some(write) = self.last_repeated_write.filter(|it| self.awaits(*it)) =>
             {
                 self.queue.go_to_previous_position();
                 self.pace = Pace::Behind(write);
                 return Some(Next::Nothing);
             }
-            Work::Io(Io::Write { .. } | Io::Zero { .. }) if !may_write => {
-                return self.withhold(memory);
+            Work::Io(task) if task.changes_data() && !may_write => return self.withhold(memory),
+            Work::Io(task) => {
+                if cookie < self.fresh_from && task.changes_data() {
+                    self.last_repeated_write = Some(cookie);
+                }
+                Progress::Open(task, reply)
             }
-            Work::Io(io) => (Progress::Submitted(reply), Next::Request(cookie, io)),
-            Work::GetSerial => (Progress::Done(reply.send_serial(serial, memory)), Next::Answered),
-            Work::Refused(status) => {
-                (Progress::Done(reply.send(Err(status), memory)), Next::Answered)
-            }
+            Work::GetSerial => Progress::Done(reply.send_serial(serial, memory)),
+            Work::Refused(status) => Progress::Done(reply.send(status, memory)),
         };
-        if cookie < self.fresh_from
-            && matches!(next, Next::Request(_, Io::Write { .. } | Io::Zero { .. }))
-        {
-            self.last_repeated_write = Some(cookie);
-        }
         self.requests.push_back((head, progress));
-        Some(next)
+        Some(self.start_part(cookie, memory))
+    }
+
+    fn start_part(&mut self, cookie: u64, memory: Access) -> Next {
+        let progress = &mut self.requests[(cookie - self.first) as usize].1;
+        if let Progress::Open(task, reply) = progress {
+            match task.next_part(reply, memory) {
+                Some(io) => return Next::Request(cookie, io),
+                None => *progress = Progress::Done(reply.send(Status::Failed, memory)),
+            }
+        }
+        Next::Answered
     }
 
     /// Puts the last request back, and asks for a kick when the guest adds another.
@@ -261,20 +273,26 @@ impl Ring {
             return;
         }
         let progress = &mut self.requests[(cookie - self.first) as usize].1;
-        let Progress::Submitted(reply) = std::mem::replace(progress, Progress::Held) else {
+        let Progress::Open(task, reply) = progress else {
             unreachable!("each request is answered once");
         };
-        match result {
-            Ok(Completion::Data(pieces)) => {
-                *progress = Progress::Done(reply.send(Ok(&pieces), memory))
+        let status = match result {
+            Ok(Completion::Data(pieces)) => task.finish_part(&pieces, reply, memory),
+            Ok(_) => task.finish_part(&[], reply, memory),
+            Err(Errno::Perm) => return self.pace = Pace::Halted,
+            Err(Errno::NoSpc) => {
+                if matches!(self.pace, Pace::Taking | Pace::Behind(_)) {
+                    self.pace = Pace::Waiting(now + ROOM_RETRY);
+                }
+                // Some of it may have landed.
+                self.last_repeated_write = self.last_repeated_write.max(Some(cookie));
+                None
             }
-            Ok(_) => *progress = Progress::Done(reply.send(Ok(&[]), memory)),
-            Err(Errno::Perm) => self.pace = Pace::Halted,
-            Err(Errno::NoSpc) if matches!(self.pace, Pace::Taking | Pace::Behind(_)) => {
-                self.pace = Pace::Waiting(now + ROOM_RETRY)
-            }
-            Err(Errno::NoSpc) => {}
-            Err(_) => *progress = Progress::Done(reply.send(Err(Status::Failed), memory)),
+            Err(_) => Some(Status::Failed),
+        };
+        match status {
+            Some(status) => *progress = Progress::Done(reply.send(status, memory)),
+            None => _ = self.due.insert(cookie),
         }
     }
 
@@ -302,5 +320,76 @@ impl Ring {
             self.owes_interrupt |= self.queue.needs_notification(memory.guest).unwrap_or(true);
         }
         std::mem::take(&mut self.owes_interrupt)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+
+    use rustix::fs::{MemfdFlags, memfd_create};
+    use virtio_bindings::virtio_blk::VIRTIO_BLK_T_OUT;
+    use virtio_bindings::virtio_ring::{VRING_DESC_F_NEXT, VRING_DESC_F_WRITE};
+    use virtio_queue::desc::split::Descriptor;
+
+    use super::super::memory::{Extent, Memory, Region};
+    use super::*;
+
+    const PLACE: Place =
+        Place { size: 8, descriptors: 0, available: 256, used: 512, has_event_index: false };
+
+    /// Each of its writes has its index as its sector.
+    fn guest_with_writes(count: u16) -> Memory {
+        let extent = Extent { offset: 0, bytes: 8192 };
+        let file = File::from(memfd_create("guest", MemfdFlags::CLOEXEC).unwrap());
+        file.set_len(extent.bytes).unwrap();
+        let (mut memory, region) =
+            (Memory::default(), Region { guest_address: 0, qemu_address: 0, extent });
+        memory.set_regions([(region, &file)].into_iter()).unwrap();
+        let fill = |Access { guest, .. }: Access| {
+            for (index, head) in (0..count).map(|it| (u64::from(it), 2 * it)) {
+                let request = 1024 * (index + 1);
+                let chain = [
+                    Descriptor::new(request, 16 + 512, VRING_DESC_F_NEXT as u16, head + 1),
+                    Descriptor::new(request + 1023, 1, VRING_DESC_F_WRITE as u16, 0),
+                ];
+                guest.write_obj(chain[0], GuestAddress(32 * index)).unwrap();
+                guest.write_obj(chain[1], GuestAddress(32 * index + 16)).unwrap();
+                guest.write_obj([VIRTIO_BLK_T_OUT.into(), index], GuestAddress(request)).unwrap();
+                guest.write_obj(head, GuestAddress(PLACE.available + 4 + 2 * index)).unwrap();
+            }
+            guest.write_obj(count, GuestAddress(PLACE.available + 2)).unwrap();
+        };
+        memory.access(fill).unwrap();
+        memory
+    }
+
+    /// The sectors of the writes that it gives.
+    fn take_all(ring: &mut Ring, memory: Access) -> Vec<u64> {
+        let next = || match ring.has_input().then(|| ring.take("", true, memory))? {
+            Next::Request(_, Io::Write { offset, .. }) => Some(offset / 512),
+            _ => None,
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    /// T1100 and W1101.
+    #[test]
+    fn only_a_write_that_has_lacked_room_is_tried_again() {
+        let story = |memory: Access| {
+            let (mut ring, now) = (Ring::start(PLACE, 0, memory).unwrap(), Time(0));
+            assert_eq!(take_all(&mut ring, memory), [0, 1, 2]);
+            ring.finish(now, 1, Err(Errno::NoSpc), memory);
+            ring.finish(now, 2, Ok(Completion::Ok), memory);
+            assert_eq!(take_all(&mut ring, memory), [0; 0]);
+            ring.handle_timeout(now + ROOM_RETRY);
+            assert_eq!(take_all(&mut ring, memory), [1]);
+            for (cookie, reported) in [(0, 1), (1, 3)] {
+                ring.finish(now, cookie, Ok(Completion::Ok), memory);
+                ring.report(memory);
+                assert_eq!(PLACE.base(memory), Some(reported));
+            }
+        };
+        guest_with_writes(3).access(story).unwrap();
     }
 }
