@@ -40,6 +40,7 @@ It does not stop a command within its copying, damage the repository, use a buck
 
 [A second kind of story](../crates/baton/tests/it/random_backups/story/keeping.rs) is about pruning. Its VM fails over, and has its data disk restored. Workers prune by a default or by the VM's own schedule, and `backup prune` runs while the repository's folder is away for moments.
 Each volume's newest backups must stay, as must another cluster's under a default, and all must verify. On 0.4.0 each of the first six seeds fails within 20 steps: three on data that was swept (L900), two on a backup that a worker pruned, and one on a write under the bare path.
+With L903 or L904 alone put back, three and four of five seeds fail within the usual 12 steps.
 
 ## What went wrong
 

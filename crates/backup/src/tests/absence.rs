@@ -62,6 +62,10 @@ async fn a_bucket_that_seems_empty_for_any_part_of_a_pruning_loses_nothing_that_
 async fn a_bucket_that_seems_empty_for_a_time_fails_a_reader_but_never_misleads_it() {
     let whole = Arc::new(InMemory::new());
     let [_, (newest, _)] = with_namesake(&open(whole.clone(), None).await.unwrap()).await;
+    // Parity alone restores an object as small as these, which would hide a false finding.
+    for path in paths(&whole).await.iter().filter(|it| it.extension() == Some("parity")) {
+        whole.delete(path).await.unwrap();
+    }
     with_each_gap(&whole, async |vm, _| {
         let read = async {
             let ids = vm.backups().await?;

@@ -24,7 +24,8 @@ const STEPS: usize = 100;
 const SEEDS: [u64; 4] = [2, 3, 7, 8];
 
 const KEEPING_STEPS: usize = 12;
-const KEEPING_SEEDS: [u64; 1] = [0];
+/// It shows each of L903 and L904 when that is put back, and has two steps with remounts.
+const KEEPING_SEEDS: [u64; 1] = [6];
 
 fn seeds(usual: &[u64]) -> Vec<u64> {
     let Ok(given) = env::var("BATON_BACKUP_SEEDS") else { return usual.into() };
