@@ -65,6 +65,8 @@ pub struct Peer {
     health: Health,
     /// When its space was last heard to become `Scarce`, or worse.
     filled_at: Option<Time>,
+    /// When its space was last heard to be anything but `Ample`.
+    short_at: Option<Time>,
     verdict: Verdict,
     /// As it advertises them.
     latency: Duration,
@@ -141,6 +143,11 @@ impl Peer {
     /// Whether its space has only just become `Scarce`, so that writes may have been logged in hope of it.
     pub fn has_just_filled(&self, now: Time) -> bool {
         self.health.space >= Space::Scarce && self.filled_at.is_some_and(|at| now - at < LASTING)
+    }
+
+    /// Whether it has ample room, and has not been heard to lack it within this span.
+    pub fn has_had_room_for(&self, now: Time, span: Duration) -> bool {
+        self.health.space == Space::Ample && self.short_at.is_none_or(|at| now - at >= span)
     }
 
     pub fn verdict(&self) -> Verdict {
@@ -379,6 +386,9 @@ impl Peers {
             if peer.health.space < Space::Scarce && heartbeat.health.space >= Space::Scarce {
                 peer.filled_at = Some(now);
                 self.changed.push(shard);
+            }
+            if heartbeat.health.space != Space::Ample {
+                peer.short_at = Some(now);
             }
             (peer.health, peer.verdict) = (heartbeat.health, heartbeat.verdict);
             peer.latency = Duration::from_micros(heartbeat.latency_us.into());

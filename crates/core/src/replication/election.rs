@@ -20,12 +20,22 @@ use super::group::Group;
 use crate::context::Context;
 use crate::health::is_far_slower;
 use crate::peers::{Life, Peer, Touch};
-use crate::tuning::{ELECTION_TIME, HOLD_DOWN_MAX, JITTER, LASTING, RECENT, STUCK_AFTER, backoff};
+use crate::tuning::{
+    ELECTION_TIME, HOLD_DOWN_MAX, JITTER, LASTING, RECENT, STALL_MAX, STUCK_AFTER, backoff,
+};
 
 /// The most that an election or a transfer is allowed for slow drives and distant voters.
 pub const SLOWNESS_MAX: Duration = Duration::from_secs(4);
 /// The elections of the volumes that hosts wait for begin within this, and the others after it.
 const RUSH: Duration = JITTER.saturating_mul(3);
+
+/// A vote is flushed after all that its store has queued. A full queue takes about this many flushes.
+const QUEUE_FLUSHES_MAX: u32 = 32;
+
+/// The longest that a vote may wait in this peer's store.
+pub fn queue_time(peer: &Peer) -> Duration {
+    QUEUE_FLUSHES_MAX * flush(peer.health())
+}
 
 /// The target that we last heard from.
 #[derive(Clone, Copy, PartialEq)]
@@ -156,6 +166,10 @@ pub struct Election {
     /// When to repeat a request for votes, which may have been lost with a connection.
     repeat_at: Time,
     tries: u32,
+    /// How many epochs we have begun since there was a target.
+    candidacies: u32,
+    /// The request for votes in the latest of those has left no sooner than this.
+    requested_at: Time,
     /// Why we last stood. A replica that wins without having stood was told to take over.
     cause: Cause,
 }
@@ -381,10 +395,15 @@ impl Election {
     pub fn handle_alarm(&mut self, cx: &mut Context, group: &mut Group) {
         if group.is_candidate() && self.repeat_at <= cx.now {
             self.repeat_at = cx.now + LASTING / 2;
-            group.repeat_vote_request(cx);
+            match group.unflushed_vote(cx) {
+                Some(_) => self.requested_at = cx.now,
+                None => group.repeat_vote_request(cx),
+            }
         }
         let is_due = self.stand_at.is_some_and(|at| at.max(self.patient_until) <= cx.now);
-        if is_due && self.should_stand(cx, group) {
+        if is_due && self.awaits_votes(cx, group) {
+            self.patient_until = cx.now + ELECTION_TIME;
+        } else if is_due && self.should_stand(cx, group) {
             self.stand(cx, group);
         } else if is_due && self.should_resign(cx, group) {
             self.back_off(cx);
@@ -392,6 +411,28 @@ impl Election {
             let others = group.members.iter().filter(|it| it.id != group.me);
             others.for_each(|it| group.tell(cx, it.id, Body::Resigned));
         }
+    }
+
+    /// Whether this epoch's election can still be won, with votes that are on their way to the drives.
+    /// We then start no other and back no other, since its votes would only queue behind these.
+    fn awaits_votes(&self, cx: &Context, group: &Group) -> bool {
+        if let Some(id) = group.unflushed_vote(cx) {
+            return id == group.me
+                || group.member(id).is_some_and(|it| cx.peers.reach(it).is_some());
+        }
+        if !group.is_candidate() {
+            return false;
+        }
+        // It doubles with each epoch, for the delays that no peer reports.
+        let doubling = 2u32.saturating_pow(self.candidacies.saturating_sub(1));
+        let allowance = ELECTION_TIME.saturating_mul(doubling).min(STALL_MAX);
+        // A voter that has refused may back us in another epoch, sooner than one whose log is stuck.
+        let is_refused = group.other_voters().any(|it| group.has_refused_vote(it.id));
+        group.has_majority(|voter| {
+            let is_in_time = |peer| cx.now - self.requested_at < allowance + queue_time(peer);
+            cx.peers.reach(voter).is_some_and(is_in_time)
+                && !(group.has_refused_vote(voter.id) || (is_refused && is_stuck(cx, voter)))
+        })
     }
 
     /// Decides whether a pre-vote goes on to the Raft library, which may then grant it.
@@ -413,7 +454,10 @@ impl Election {
         // will never tell us, though its shard stays in touch.
         self.followed.take_if(|followed| followed.epoch < request.last.epoch);
         let can_elect = |peer| self.can_elect_with(cx, group, peer);
-        if !self.wants_target(cx, group) || !cx.peers.get(sender).is_some_and(can_elect) {
+        if !self.wants_target(cx, group)
+            || !cx.peers.get(sender).is_some_and(can_elect)
+            || self.awaits_votes(cx, group)
+        {
             return false;
         }
         self.hold_still(cx, group);
@@ -454,6 +498,12 @@ impl Election {
         }
         // The target may have come back while the pre-vote was on its way.
         round == Round::Vote || !granted || self.should_stand(cx, group)
+    }
+
+    /// This replica has begun a real election.
+    pub fn note_candidacy(&mut self, cx: &mut Context, group: &Group) {
+        (self.candidacies, self.requested_at) = (self.candidacies.saturating_add(1), cx.now);
+        self.be_patient(cx, group);
     }
 
     /// A replica on this shard has begun a real election.

@@ -23,7 +23,7 @@ impl Replica {
             self.group.sender = Some((envelope.from, sender));
             self.dispatch(cx, sender, envelope);
             if !was_candidate && self.group.is_candidate() {
-                self.election.be_patient(cx, &self.group);
+                self.election.note_candidacy(cx, &self.group);
             }
             self.settle(cx);
             self.group.sender = None;

@@ -150,6 +150,16 @@ impl Group {
         self.raft.state == StateRole::Candidate
     }
 
+    /// Whether that voter has turned this candidate down.
+    pub fn has_refused_vote(&self, voter: ReplicaId) -> bool {
+        self.raft.prs().votes().get(&voter.0) == Some(&false)
+    }
+
+    /// Whom it has voted for, while that is not yet on its disk, and so has not been sent.
+    pub fn unflushed_vote(&self, cx: &Context) -> Option<ReplicaId> {
+        self.vote.voted_for.filter(|_| self.voted_at > cx.store.flushed())
+    }
+
     /// Whether it is a voter, and so may be elected.
     pub fn is_eligible(&self) -> bool {
         self.raft.promotable()

@@ -13,6 +13,7 @@ use super::followers::Followers;
 use super::need::Need;
 use super::overwrites::Overwrites;
 use super::pending::Pending;
+use super::transfer::is_held_down;
 use crate::context::{Caller, Context};
 use crate::replication::group::Group;
 use crate::tuning::{JITTER, STUCK_AFTER};
@@ -99,7 +100,12 @@ impl Shortage {
         let since = *self.since[need as usize].get_or_insert(cx.now);
         // An overwrite does not begin anew a wait that the volume's growth has had already.
         let since = self.since[Need::Growth as usize].map_or(since, |it| it.min(since));
-        need.is_met(cx, group, true) && cx.now - since < STUCK_AFTER
+        need.is_met(cx, group, true) && (cx.now - since < STUCK_AFTER || is_held_down(cx, group))
+    }
+
+    /// Whether a write has found no room, and none has found any since.
+    pub fn has_stopped_writes(&self) -> bool {
+        self.since.iter().any(Option::is_some)
     }
 
     /// A host repeats all of its requests when one is turned away, so its latest is enough.

@@ -13,16 +13,24 @@ use baton_proto::{Condition, Member, ReplicaId, ShardId, Time, is_quorum};
 use super::Target;
 use crate::context::{Caller, Context};
 use crate::peers::Peer;
-use crate::replication::election::SLOWNESS_MAX;
+use crate::replication::doubt::is_stuck;
+use crate::replication::election::{SLOWNESS_MAX, queue_time};
 use crate::replication::group::Group;
-use crate::tuning::ELECTION_TIME;
+use crate::tuning::{ELECTION_TIME, STALL_MAX};
+
+/// Full nodes have room by turns, whenever a little is freed, and a target that went to whichever had
+/// some would never rest. So a node counts only once its room has lasted this long,
+const HOLD_DOWN: Duration = Duration::from_secs(60);
+/// or this long if writes lack room here. They wait for that, and then for the transfer.
+const URGENT_HOLD_DOWN: Duration = STALL_MAX.checked_div(2).expect("two is not zero");
 
 pub struct Transfer {
     to: ReplicaId,
     until: Time,
     /// How long the successor is given to ask for votes, once it has been told to.
     vote_time: Duration,
-    told: bool,
+    /// Since it was told to: until when its vote may be waiting in its store's queue.
+    told: Option<Time>,
     pub caller: Option<Caller>,
 }
 
@@ -44,12 +52,10 @@ impl Target {
     /// Hands over if our disk is short of room, and the others could commit without it. If it also
     /// lacks data, which it has no room to fetch, then any current follower serves reads better.
     pub(super) fn leave_if_full(&mut self, cx: &mut Context, group: &mut Group) {
-        let is_other_with_room =
-            |member: &Member| member.id != group.me && cx.peers.reach(member).is_some_and(has_room);
         if cx.health().space == Space::Ample {
             return;
         }
-        let may_leave = !group.repaired || is_quorum(&group.members, is_other_with_room);
+        let may_leave = !group.repaired || others_have_had_room(cx, group, self.hold_down());
         if may_leave && !self.leave_for_room(cx, group) && !group.repaired {
             self.begin_transfer(cx, group, None, |_, _| true);
         }
@@ -58,8 +64,13 @@ impl Target {
     /// Hands over to a follower that has room, if we have none, and says whether it did. That helps even
     /// while we miss the other follower, since the successor may reach it.
     pub(super) fn leave_for_room(&mut self, cx: &mut Context, group: &mut Group) -> bool {
+        let (now, hold_down) = (cx.now, self.hold_down());
         cx.health().space != Space::Ample
-            && self.begin_transfer(cx, group, None, |_, peer| has_room(peer))
+            && self.begin_transfer(cx, group, None, |_, peer| peer.has_had_room_for(now, hold_down))
+    }
+
+    fn hold_down(&self) -> Duration {
+        if self.shortage.has_stopped_writes() { URGENT_HOLD_DOWN } else { HOLD_DOWN }
     }
 
     pub fn is_transferring(&self) -> bool {
@@ -102,19 +113,20 @@ impl Target {
         });
         let until = cx.now + ELECTION_TIME + slowness.min(SLOWNESS_MAX);
         let vote_time = ELECTION_TIME + slowness.min(SLOWNESS_MAX / 2);
-        self.transfer = Some(Transfer { to: to.id, until, vote_time, told: false, caller });
+        self.transfer = Some(Transfer { to: to.id, until, vote_time, told: None, caller });
         group.wake_by(cx, until);
         true
     }
 
     /// Once the successor has the whole log, and every write in it has been answered, it may stand.
     pub(super) fn press_transfer(&mut self, cx: &mut Context, group: &Group) {
-        let Some(transfer) = self.transfer.as_mut().filter(|h| !h.told) else { return };
+        let Some(transfer) = self.transfer.as_mut().filter(|it| it.told.is_none()) else { return };
         let last = group.log().last().index;
         let has_all =
             self.followers.get(transfer.to).is_some_and(|f| f.progress(group).matched == last);
         if has_all && group.applied == last {
-            transfer.told = true;
+            let successor = group.member(transfer.to).and_then(|it| cx.peers.reach(it));
+            transfer.told = Some(cx.now + successor.map_or(Duration::ZERO, queue_time));
             // A write that is admitted before it has flushed its vote costs it the election.
             transfer.until = transfer.until.max(cx.now + transfer.vote_time);
             cx.stats.transfers += 1;
@@ -122,11 +134,26 @@ impl Target {
         }
     }
 
+    /// A successor whose vote is only queued will depose us anyway. If we served on meanwhile, it would
+    /// lose for its shorter log, and I/O would wait for a second election.
+    fn prolong_transfer(&mut self, cx: &mut Context, group: &Group) {
+        let Some(transfer) = self.transfer.as_mut().filter(|it| it.until <= cx.now) else { return };
+        let is_working = self.followers.get(transfer.to).is_some_and(|it| {
+            it.condition(cx, group) == Condition::Current && !is_stuck(cx, &it.member)
+        });
+        if is_working && transfer.told.is_some_and(|queued_until| cx.now < queued_until) {
+            transfer.until = cx.now + ELECTION_TIME;
+            // The order may have been lost with a connection.
+            group.tell(cx, transfer.to, Body::TakeOver);
+        }
+    }
+
     pub(super) fn watch_transfer(&mut self, cx: &mut Context, group: &mut Group) {
+        self.prolong_transfer(cx, group);
         // A successor that has been told may be standing, though we have lost touch with it.
         let is_lost = |id| group.member(id).is_none_or(|member| cx.peers.reach(member).is_none());
         let expired =
-            self.transfer.take_if(|it| it.until <= cx.now || (!it.told && is_lost(it.to)));
+            self.transfer.take_if(|it| it.until <= cx.now || (it.told.is_none() && is_lost(it.to)));
         if expired.is_some() {
             self.failed_transfers += 1;
             self.next_transfer = cx.now + 3 * ELECTION_TIME;
@@ -140,6 +167,17 @@ impl Target {
     }
 }
 
-fn has_room(peer: &Peer) -> bool {
-    peer.health().space == Space::Ample
+/// Whether only the hold-down keeps a full target from handing over. No write is refused for that.
+pub(super) fn is_held_down(cx: &Context, group: &Group) -> bool {
+    cx.health().space != Space::Ample
+        && others_have_had_room(cx, group, Duration::ZERO)
+        && !others_have_had_room(cx, group, URGENT_HOLD_DOWN)
+}
+
+/// Whether those that have make a majority without us.
+fn others_have_had_room(cx: &Context, group: &Group, span: Duration) -> bool {
+    is_quorum(&group.members, |member| {
+        member.id != group.me
+            && cx.peers.reach(member).is_some_and(|peer| peer.has_had_room_for(cx.now, span))
+    })
 }
