@@ -18,7 +18,7 @@ test_packages=(
     chromium curl jq prometheus systemd               # what an operator uses
     etcd-client etcd-server                           # several controllers
     git                                               # the upgrade tests' older build
-    btrfs-progs                                       # a file system that copies on write
+    btrfs-progs xfsprogs                              # file systems that differ when full
     fuse3                                             # a disk that loses power
     iproute2 nftables                                 # a port with the wrong MTU
     python3 python3-venv                              # the independent check, and its linters

@@ -1,6 +1,7 @@
 //! What the store needs of its drives, and the real ones: a folder, or a raw block device.
 
 mod alarm;
+mod extents;
 mod files;
 mod lockstep;
 mod patience;

@@ -163,22 +163,30 @@ fn opening_leaves_nothing_in_the_page_cache_that_could_pass_for_durable() {
 }
 
 /// It needs root, as the tests with loop devices do.
-struct Btrfs(tempfile::TempDir);
+struct FileSystem(tempfile::TempDir);
 
-impl Btrfs {
-    fn mount() -> Self {
+impl FileSystem {
+    fn mount(kind: &str) -> Self {
         let (image, folder) =
             (tempfile::NamedTempFile::new().unwrap(), tempfile::tempdir().unwrap());
-        image.as_file().set_len(128 << 20).unwrap();
-        let script = r#"/sbin/mkfs.btrfs -q "$0" && mount -o loop "$0" "$1""#;
+        image.as_file().set_len(if kind == "xfs" { 300 << 20 } else { 128 << 20 }).unwrap();
+        let script = format!(r#"/sbin/mkfs.{kind} -q "$0" && mount -o loop "$0" "$1""#);
         let ran =
-            Command::new("sh").args(["-c", script]).args([image.path(), folder.path()]).output();
+            Command::new("sh").args(["-c", &script]).args([image.path(), folder.path()]).output();
         assert!(ran.as_ref().is_ok_and(|it| it.status.success()), "{ran:?}");
         Self(folder)
     }
+
+    fn fill(&self) {
+        let mut filler = std::fs::File::create(self.0.path().join("filler")).unwrap();
+        for bytes in [1 << 20, 4096, 4096] {
+            while filler.write_all(&vec![1; bytes]).is_ok() {}
+            rustix::fs::syncfs(&filler).unwrap();
+        }
+    }
 }
 
-impl Drop for Btrfs {
+impl Drop for FileSystem {
     fn drop(&mut self) {
         let _ = Command::new("umount").arg("--lazy").arg(self.0.path()).status();
     }
@@ -187,14 +195,14 @@ impl Drop for Btrfs {
 /// H282.
 #[test]
 fn reserved_room_can_be_overwritten_on_a_full_btrfs() {
-    overwrite_when_full(&Btrfs::mount());
+    overwrite_when_full(&FileSystem::mount("btrfs"));
 }
 
 /// A copy of the files lacks the flag, as those of an earlier release do.
 #[test]
 fn an_earlier_releases_files_can_be_overwritten_on_a_full_btrfs() {
     baton_known_bug::known_bug!("H382" fails with "an overwrite needs no room");
-    let (btrfs, original) = (Btrfs::mount(), tempfile::tempdir().unwrap());
+    let (btrfs, original) = (FileSystem::mount("btrfs"), tempfile::tempdir().unwrap());
     let buffer = Buffer::zeroed(4096).into();
     let mut write = Operation::Write { offset: 0, buffer, durable: true };
     FileDevice::open(original.path()).unwrap().run(&mut write).unwrap();
@@ -204,18 +212,64 @@ fn an_earlier_releases_files_can_be_overwritten_on_a_full_btrfs() {
     overwrite_when_full(&btrfs);
 }
 
-fn overwrite_when_full(btrfs: &Btrfs) {
-    let device = FileDevice::open(btrfs.0.path()).unwrap();
+fn overwrite_when_full(file_system: &FileSystem) {
+    let device = FileDevice::open(file_system.0.path()).unwrap();
     let write = |mib: u64| {
         let buffer = Buffer::zeroed(1 << 20).into();
         device.run(&mut Operation::Write { offset: mib << 20, buffer, durable: true })
     };
     device.run(&mut Operation::Allocate { offset: 0, bytes: 4 << 20, zeros: false }).unwrap();
     (0..4).try_for_each(write).unwrap();
-    let mut filler = std::fs::File::create(btrfs.0.path().join("filler")).unwrap();
-    for bytes in [1 << 20, 4096, 4096] {
-        while filler.write_all(&vec![1; bytes]).is_ok() {}
-        rustix::fs::syncfs(&filler).unwrap();
-    }
+    file_system.fill();
     (0..4).cycle().take(12).try_for_each(write).expect("an overwrite needs no room");
+}
+
+#[test]
+fn reserved_room_can_be_overwritten_on_a_full_xfs() {
+    overwrite_when_full(&FileSystem::mount("xfs"));
+}
+
+/// H955. A node that has restarted asks anew for each of its free slabs.
+#[test]
+fn a_full_xfs_grants_the_room_that_a_drive_has_and_none_that_it_lacks_or_shares() {
+    let xfs = FileSystem::mount("xfs");
+    let folder = xfs.0.path().join("drive");
+    std::fs::create_dir(&folder).unwrap();
+    let device = FileDevice::open(&folder).unwrap();
+    let allocate = |mib: std::ops::Range<u64>| {
+        let (offset, bytes) = (mib.start << 20, (mib.end - mib.start) << 20);
+        device.run(&mut Operation::Allocate { offset, bytes, zeros: false }).map_err(|it| it.kind())
+    };
+    let write = |mib: u64| {
+        let buffer = Buffer::zeroed(1 << 20).into();
+        device.run(&mut Operation::Write { offset: mib << 20, buffer, durable: true }).unwrap()
+    };
+    write(6);
+    let mut copy = Command::new("cp");
+    copy.arg("--reflink=always").args([folder.join("homes-0"), xfs.0.path().join("copy")]);
+    assert!(copy.status().unwrap().success());
+    allocate(1..4).unwrap();
+    write(2);
+    xfs.fill();
+    assert_eq!(allocate(1..4), Ok(()));
+    for lacking in [3..5, 6..7, 7..8] {
+        assert_eq!(allocate(lacking), Err(ErrorKind::StorageFull));
+    }
+}
+
+#[test]
+fn a_store_that_is_restarted_on_a_full_xfs_goes_on_committing() {
+    let xfs = FileSystem::mount("xfs");
+    let folder = xfs.0.path().join("drive");
+    std::fs::create_dir(&folder).unwrap();
+    let blocks = Blocks { first: 0, count: 16 };
+    let mut rig = open(&folder, FileQueue::new, Config::tiny());
+    rig.create(VOLUME);
+    rig.commit(VOLUME, blocks, 1);
+    rig.rest(2);
+    drop(rig);
+    xfs.fill();
+    let mut rig = open(&folder, FileQueue::new, Config::tiny());
+    rig.zero(VOLUME, blocks);
+    rig.flush();
 }
