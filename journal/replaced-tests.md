@@ -1635,3 +1635,9 @@ Model-reviewed: as strict for the new rule.
 | Test | What it does now | Review |
 | --- | --- | --- |
 | `a_disk_keeps_its_name_address_and_serial_through_moves_and_a_rebuild_of_the_catalog` | It expected a new volume in a removed one's slot, which is [L923](bugs/L923-a-new-disk-takes-a-removed-ones-pci-slot.md). Now the volume that left comes back. The expected options are the same, and the slots still differ from the order of joining. | Not yet reviewed |
+
+## The scrub beside a write-off's sweep
+
+| Test | What has changed | Review |
+| --- | --- | --- |
+| `merge_behind_a_sweep`, in the store's `snapshots/turns.rs` | It runs with no scrub. Since [L910](bugs/L910-a-merge-hides-rot-from-a-reading.md) the scrub's findings outlast a merge, and so hid the planted bug from the assertion that is meant to catch it. Its assertions are the same. | Pending. |

@@ -6,7 +6,10 @@
 //! - A reread checks one copy at full speed, before it is relied on as the only one. It does the same
 //!   for a base, before a new clone lets go of its snapshot.
 //! - A drain moves whatever is on a draining drive.
+//!
+//! The round and a reread pass each row once, in an [`order`] from which no merge can hide a block.
 
+mod order;
 mod round;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,7 +46,8 @@ pub struct Scrub {
 
 #[derive(Default)]
 struct Reread {
-    next: RowId,
+    /// The last row that was begun.
+    last: Option<RowId>,
     reading: Permit,
     /// For a base: the clones that this pass is for, and those that came too late for it.
     heirs: BTreeSet<VolumeId>,
@@ -78,7 +82,7 @@ impl Scrub {
             return true;
         }
         let reread = self.rereads.entry(base).or_default();
-        if reread.next == RowId::default() {
+        if reread.last.is_none() {
             reread.heirs.insert(heir);
         } else if !reread.heirs.contains(&heir) {
             reread.late_heirs.insert(heir);
@@ -138,10 +142,12 @@ impl Scrub {
     fn reread<Q: Queue>(&mut self, engine: &mut Engine<Q>, jobs: &mut Jobs) -> bool {
         let Some(mut first) = self.rereads.first_entry() else { return false };
         let (volume, it) = (*first.key(), first.get_mut());
-        let next = engine.index().get(volume).and_then(|copy| copy.map().extents(it.next).next());
-        match next.map(|(row, _)| row) {
-            Some(row) if it.reading.lent() < WIDTH => {
-                it.next = row.next();
+        let from = it.last.map_or(order::TOP, RowId::next);
+        // A layer is read to its end first, since its rows may merge into the next one's.
+        let width = |row: RowId| if row.layer() == from.layer() { WIDTH } else { 1 };
+        match engine.index().get(volume).and_then(|copy| order::next_row(copy, from)) {
+            Some(row) if it.reading.lent() < width(row) => {
+                it.last = Some(row);
                 jobs.start(engine, (volume, row), Task::Check(it.reading.clone(), Bits::ALL));
             }
             None if it.reading.lent() == 0 => {

@@ -72,7 +72,8 @@ pub enum Task {
     Gather(Ticket, Want),
     GatherSnapshot(Ticket, Option<SnapshotId>, Bits),
     Merge(Ticket, Patch),
-    /// Reads these blocks for the sake of finding damage. All of them verify the extent.
+    /// Reads these blocks from the drive for the sake of finding damage, and with block 0 the row's page.
+    /// All of them verify the extent.
     Check(Permit, Bits),
     /// The second half of that, if some of them have short sums: it gives those long ones.
     Lengthen(Permit),
@@ -400,11 +401,12 @@ impl Jobs {
         if let Task::Merge(..) = job.task {
             rows.extend(self.unreadable.rotten_pages(job.key.0, job.key.1.extent()));
         }
+        let checks_page = matches!(job.task, Task::Check(_, blocks) if blocks.contains(0));
         let mut missing = Vec::new();
         for &row in &rows {
             let page = volume.map().extent(row).row.page;
             let Some(pointer) = page.filter(|it| !job.pages.have_tried(*it)) else { continue };
-            match self.cache.get(&pointer) {
+            match self.cache.get(&pointer).filter(|_| !checks_page) {
                 Some(page) => job.pages.add(pointer, Some(page.open(pointer, row.extent()))),
                 None => missing.push((row, pointer)),
             }
@@ -544,6 +546,9 @@ impl Jobs {
         }
         if let Some(page) = &page {
             self.cache(engine, pointer, page.clone());
+        } else if self.cache.pop(&pointer).is_some() {
+            // A copy in memory must not pass for proof that the drive's is sound.
+            self.reading.values_mut().for_each(|job| job.pages.forget(pointer));
         }
         let seems_rotten = data.is_some() && !failures.differ;
         if page.is_none() && !seems_rotten {
@@ -727,7 +732,6 @@ impl Jobs {
         self.events.push_back(StoreEvent::Merged { ticket: *ticket, volume: id });
     }
 
-    /// A copy that can't be read and has changed rows is found out anew.
     fn merge_down<Q: Queue>(
         &mut self,
         engine: &mut Engine<Q>,
@@ -735,13 +739,14 @@ impl Jobs {
         page: Option<&Page>,
         read: &[Block],
     ) {
-        let below = engine.index().volume(key.0).row_below(key.1);
+        let volume = engine.index().volume(key.0);
+        let (below, held) = (volume.row_below(key.1), volume.map().extent(key.1).held);
         let data = |block| read.iter().find(|it| it.number == block)?.data.clone();
-        if merging::merge_down(engine, key, page, data) {
-            below
-                .into_iter()
-                .chain([key.1])
-                .for_each(|row| self.unreadable.forget_row((key.0, row)));
+        if let Some(below) = below
+            && merging::merge_down(engine, key, page, data)
+        {
+            let page = engine.index().volume(key.0).map().extent(below).row.page;
+            self.unreadable.merge_down(key, below, held, page);
         }
     }
 

@@ -12,6 +12,10 @@ impl Pages {
         self.0.push((pointer, page));
     }
 
+    pub fn forget(&mut self, pointer: PagePointer) {
+        self.0.retain(|(tried, _)| *tried != pointer);
+    }
+
     pub fn have_tried(&self, pointer: PagePointer) -> bool {
         self.0.iter().any(|(tried, _)| *tried == pointer)
     }

@@ -136,6 +136,30 @@ impl Unreadable {
         self.0.remove(&by_extent(key));
     }
 
+    /// The row has given the blocks that it `held` to the one below, which is left with this page. What
+    /// could not be read is still so there, or the copy would pass for whole.
+    pub fn merge_down(
+        &mut self,
+        key: ExtentKey,
+        below: RowId,
+        held: Bits,
+        page: Option<PagePointer>,
+    ) {
+        let [upper, mut lower] =
+            [key, (key.0, below)].map(|key| self.0.remove(&by_extent(key)).unwrap_or_default());
+        let is_kept = |it: &(PagePointer, Duration)| Some(it.0) == page;
+        lower.page = lower.page.filter(is_kept);
+        if upper.page.as_ref().is_some_and(is_kept) {
+            (lower.page, lower.seems_rotten) = (upper.page, upper.seems_rotten);
+        }
+        lower.elsewhere.clear();
+        lower.blocks.retain(|block, _| !held.contains(*block));
+        lower.blocks.extend(upper.blocks);
+        if lower.page.is_some() || !lower.blocks.is_empty() {
+            self.0.insert(by_extent((key.0, below)), lower);
+        }
+    }
+
     pub fn forget(&mut self, volume: VolumeId) {
         self.forget_rows(volume, |_| true);
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use baton_proto::{Time, Version};
 
+use super::order;
 use crate::bits::Bits;
 use crate::drive::Queue;
 use crate::engine::Engine;
@@ -78,7 +79,7 @@ impl Round {
 
     fn check_next<Q: Queue>(&mut self, now: Time, engine: &mut Engine<Q>, jobs: &mut Jobs) {
         let (place, mut cost) = (self.cursor.0, 0);
-        if engine.index().extents(place).next().is_none() {
+        if order::next_key(engine.index(), place).is_none() {
             (self.cursor, self.save_at) = Default::default();
             save(engine, ExtentKey::default());
             return self.pace.rest(now + engine.config().scrub_rest);
@@ -89,17 +90,19 @@ impl Round {
         }
         while cost < PIECE_BLOCKS {
             let (from, first) = self.cursor;
-            let Some((key, extent)) = engine.index().extents(from).next() else { break };
-            let left = extent.row.data & !Bits::below(if key == from { first.into() } else { 0 });
+            let Some(key) = order::next_key(engine.index(), from) else { break };
+            let rest = !Bits::below(if key == from { first.into() } else { 0 });
+            let left = engine.index().volume(key.0).map().extent(key.1).row.data & rest;
+            let must_wait = self.ending.iter().any(|&begun| order::may_merge_into(begun, key));
             // A piece of a full row is one unit.
-            if cost > 0 && left.len() > PIECE_BLOCKS {
+            if cost > 0 && (left.len() > PIECE_BLOCKS || must_wait) {
                 break;
             }
             let next = left.iter().nth(PIECE_BLOCKS as usize);
-            let piece = left & Bits::below(next.map_or(u64::MAX, u64::from));
+            let piece = rest & Bits::below(next.map_or(u64::MAX, u64::from));
             self.cursor = next.map_or(((key.0, key.1.next()), 0), |next| (key, next));
             self.ending.extend(next.is_none().then_some(key));
-            cost += piece.len().max(1);
+            cost += (piece & left).len().max(1);
             raise_format(engine, key);
             jobs.start(engine, key, Task::Check(self.checking.clone(), piece));
         }

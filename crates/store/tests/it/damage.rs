@@ -113,6 +113,28 @@ fn the_scrub_finds_damage_that_no_one_reads() {
 }
 
 #[test]
+fn the_scrub_and_a_reread_find_a_damaged_page_though_a_good_copy_is_cached() {
+    for is_reread in [false, true] {
+        let mut rig = with_two_writes();
+        pass_a_checkpoint(&mut rig);
+        assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
+        damage_page(&mut rig.drive(), 10);
+        if is_reread {
+            rig.store.set_rereading(VOLUME, true);
+            rig.wait_until("the reading", |store| !store.is_rereading(VOLUME));
+        } else {
+            rig.rest(10);
+        }
+        assert_eq!(rig.store.incomplete_extents(VOLUME), 1);
+        // No read may take that back.
+        _ = rig.read(VOLUME, FIRST);
+        repair(&mut rig, &mut with_two_writes());
+        rig.flush();
+        assert_eq!(rig.lose_power().read(VOLUME, FIRST), Ok(payload(10, 4)));
+    }
+}
+
+#[test]
 fn a_damaged_page_becomes_a_gap_that_a_replica_without_the_later_writes_can_fill() {
     let [mut rig, mut peer] = [(); 2].map(|()| with_two_writes());
     let history = 1..rig.next_index(VOLUME);

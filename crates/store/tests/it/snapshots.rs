@@ -1,6 +1,7 @@
 //! Snapshots against a model that keeps every write, and what they cost.
 
 mod loose;
+mod rereads;
 mod turns;
 
 use std::collections::BTreeMap;

@@ -147,7 +147,9 @@ fn no_turn_walks_the_index_to_remove_a_drive_that_has_been_drained() {
 }
 
 fn merge_behind_a_sweep() {
-    let mut volume = with_layers(300, Config { deltas: u64::MAX, ..Config::tiny() });
+    // The scrub must not find what the sweep has missed.
+    let scrub_rest = Duration::from_secs(1_000_000);
+    let mut volume = with_layers(300, Config { deltas: u64::MAX, scrub_rest, ..Config::tiny() });
     let drive = volume.write_off_a_drive();
     (0..310).for_each(|_| volume.rig.turn(TURN));
     volume.delete(volume.snapshots()[2].id);
