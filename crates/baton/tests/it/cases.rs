@@ -32,6 +32,7 @@ cases! {
     #[ignore = "a guest"] grown_guest_gets_errors_after_its_move { known_bug!("W934" fails with "writes got EIO"); }
     #[ignore = "a guest"] paused_guest_misses_a_growth { known_bug!("W934" fails with "the guest still says"); }
     #[ignore = "needs OVMF"] uefi_large_file {}
+    #[ignore = "it writes 300 MiB"] last_block_of_16t {}
     #[ignore = "slow"] lost_blocks_beyond_the_end { known_bug!("W936" fails with "every byte is good"); }
     #[ignore = "it waits for set times"] last_sector_is_never_mended { known_bug!("W936" fails with "mends its last block"); }
     #[ignore = "slow"] snapshots_take_unshown_room { known_bug!("W937" fails with "and the node counts"); }

@@ -6,7 +6,7 @@
 //! of them come. Every version of the protocol can ask that.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::RangeInclusive;
 
 use baton_proto::fetch::{Fetch, Members, Step, View};
 use baton_proto::limits::EXTENT_BLOCKS;
@@ -63,9 +63,7 @@ impl Overwrites {
         if cx.now - answers.asked_at >= LASTING / 4 {
             (answers.asked, answers.asked_at) = (RoaringBitmap::new(), cx.now);
         }
-        let grain = cx.store.blocks_per_allocation(group.volume);
-        let Range { start, end } = numbers(blocks);
-        let asked = start / grain * grain..end.next_multiple_of(grain);
+        let asked = widen(numbers(blocks), cx.store.blocks_per_allocation(group.volume));
         if answers.asked.insert_range(asked.clone()) > 0 {
             let damaged = asked.map(|block| (u64::from(block) % EXTENT_BLOCKS) as u8).collect();
             let (extent, from) = (blocks.extent(), group.applied + 1);
@@ -91,13 +89,32 @@ impl Overwrites {
         let has_base = group.state(cx).base().is_some();
         for it in &patch.blocks {
             if it.content != Content::Zeros && !(has_base && it.version <= INHERITED) {
-                let first = number(it.block) / grain * grain;
-                answers.with_room.insert_range(first..=first + (grain - 1));
+                answers.with_room.insert_range(widen(number(it.block)..=number(it.block), grain));
             }
         }
     }
 }
 
-fn numbers(blocks: Blocks) -> Range<u32> {
-    blocks.first..blocks.first.saturating_add(blocks.count)
+/// Of a write, which has at least one. The end of the largest volume is no `u32`.
+fn numbers(blocks: Blocks) -> RangeInclusive<u32> {
+    blocks.first..=blocks.first + (blocks.count - 1)
+}
+
+/// To whole units of this many blocks.
+fn widen(blocks: RangeInclusive<u32>, grain: u32) -> RangeInclusive<u32> {
+    blocks.start() / grain * grain..=blocks.end() / grain * grain + (grain - 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// H959.
+    #[test]
+    fn the_last_blocks_of_the_largest_volume_are_asked_about_like_any_others() {
+        let last = numbers(Blocks { first: u32::MAX - 4, count: 5 });
+        assert_eq!(widen(last.clone(), 1), u32::MAX - 4..=u32::MAX);
+        assert_eq!(widen(last, 16), u32::MAX - 15..=u32::MAX);
+        assert_eq!(widen(numbers(Blocks { first: 15, count: 17 }), 16), 0..=31);
+    }
 }
