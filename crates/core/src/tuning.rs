@@ -64,6 +64,12 @@ pub fn backoff(first: Duration, tries: u32) -> Duration {
     first.saturating_mul(2u32.saturating_pow(tries)).min(LASTING)
 }
 
+/// How long to leave what has been tried in vain for this long. It grows until it is `at_most`, and so
+/// adds at most an eighth to the whole wait.
+pub fn pause_after(in_vain_for: Duration, at_most: Duration) -> Duration {
+    at_most.min(in_vain_for / 8)
+}
+
 /// The first heartbeat at or after `time`. Alarms that need no precision are set to one, so that they
 /// never wake the shard by themselves.
 pub fn on_the_heartbeat(time: Time) -> Time {

@@ -207,8 +207,8 @@ impl Fetcher {
     fn receive(&mut self, env: &mut Env, from: ShardId, Fetch { volume, view, step }: Fetch) {
         match step {
             Step::Get { want, is_awaited } => {
-                let get = server::Get { asker: from, volume, view, want };
-                self.server.handle_get(env, &mut self.resolver, get, is_awaited);
+                let get = server::Get { asker: from, volume, view, want, is_awaited };
+                self.server.handle_get(env, &mut self.resolver, get);
             }
             Step::Got(patch) => self.resolver.handle_answer(env, from, volume, view, *patch),
             Step::Receipt(extent) => Server::handle_receipt(env.cx, from, volume, extent),

@@ -11,7 +11,7 @@ use baton_proto::{Blocks, Payload, Time};
 
 use super::found::Found;
 use crate::need::Need;
-use crate::tuning::{JITTER, LASTING, STUCK_AFTER, backoff};
+use crate::tuning::{JITTER, LASTING, STUCK_AFTER, backoff, pause_after};
 
 pub struct ReadFetch {
     reading: Reading,
@@ -68,7 +68,9 @@ impl ReadFetch {
     ) -> Option<Payload> {
         let has_helped = self.found.add(blocks);
         self.tries = if has_helped { 0 } else { self.tries + 1 };
-        self.next_at = Some(now + backoff(JITTER, self.tries).min(HICCUP));
+        let pause =
+            backoff(JITTER, self.tries).min(pause_after(now - self.begins_at, LASTING).max(HICCUP));
+        self.next_at = Some(now + pause);
         self.was_in_vain = have_all_tried && !has_helped;
         self.found.payload()
     }

@@ -22,6 +22,8 @@ use crate::tuning::FETCH_TIME;
 
 /// The most blocks that are being read for fills, and again for reads, so that a hung drive gathers no more.
 const BLOCKS_MAX: usize = FETCHES_PER_SHARD * EXTENT_BLOCKS as usize;
+/// The same, for members' versions: how many extents are read for the background, and again for those who wait.
+const GATHERS_MAX: usize = 4 * FETCHES_PER_SHARD;
 
 #[derive(Default)]
 pub struct Server {
@@ -40,6 +42,7 @@ pub struct Get {
     pub volume: VolumeId,
     pub view: View,
     pub want: Want,
+    pub is_awaited: bool,
 }
 
 struct Queued {
@@ -60,14 +63,8 @@ struct Lookup {
 }
 
 impl Server {
-    pub fn handle_get(
-        &mut self,
-        env: &mut Env,
-        resolver: &mut Resolver,
-        get: Get,
-        is_awaited: bool,
-    ) {
-        if get.is_misaddressed(env) {
+    pub fn handle_get(&mut self, env: &mut Env, resolver: &mut Resolver, get: Get) {
+        if !self.takes(env, &get) {
             return;
         }
         if !get.takes_credit(env.cx) {
@@ -78,7 +75,7 @@ impl Server {
         queued.retain(|it| now < it.expires_at && !it.get.is_like(&get));
         let scheduler = env.cx.scheduler_mut();
         let mut sender = Sender::new(scheduler.path_to(get.asker));
-        let may_go = is_awaited || scheduler.ask(&mut sender, &get.demand(now), true).is_some();
+        let may_go = get.is_awaited || scheduler.ask(&mut sender, &get.demand(now), true).is_some();
         let new = Queued { get, expires_at: now + FETCH_TIME / 2, sender };
         if may_go {
             self.take_turn(env, resolver, new)
@@ -100,7 +97,7 @@ impl Server {
         if queued.is_empty() {
             self.queued.remove(&call.volume);
         }
-        if env.cx.now < called.expires_at && !called.get.is_misaddressed(env) {
+        if env.cx.now < called.expires_at && self.takes(env, &called.get) {
             self.take_turn(env, resolver, called);
         }
         true
@@ -150,6 +147,22 @@ impl Server {
         }
     }
 
+    /// An asker gives up sooner than a failing drive does, and asks again. The answer that is under way will
+    /// do for that. One that gets no answer turns to another source.
+    fn takes(&self, env: &Env, get: &Get) -> bool {
+        let is_twin = |it: &Get| it.is_like(get) && it.want == get.want;
+        let is_rival = |it: &&Get| it.is_awaited == get.is_awaited;
+        !get.is_misaddressed(env)
+            && match get.view {
+                View::Versions(_) => {
+                    !self.versions.values().any(is_twin)
+                        && self.versions.values().filter(is_rival).count() < GATHERS_MAX
+                }
+                View::Current(..) => !self.lookups.values().any(|it| it.get.is_like(get)),
+                View::Origin(..) => true,
+            }
+    }
+
     fn take_turn(&mut self, env: &mut Env, resolver: &mut Resolver, queued: Queued) {
         let Queued { get, mut sender, .. } = queued;
         let demand = get.demand(env.cx.now);
@@ -171,7 +184,6 @@ impl Server {
                 self.versions.insert(ticket, get);
                 return;
             }
-            View::Current(..) if self.lookups.values().any(|it| it.get.is_like(&get)) => return,
             _ if *self.load_of(&get) + count > BLOCKS_MAX => Err(Verdict::Postponed),
             // So each block is as fresh as the target's would have been.
             View::Current(_, reading) => {

@@ -5,6 +5,7 @@
 //! again. Once it has no room for a patch, it goes over the gaps for their trims alone.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use baton_proto::peer::{Space, Want};
 use baton_proto::planted::Bug;
@@ -15,7 +16,10 @@ use crate::blocks::{Fetched, Verdict};
 use crate::context::Context;
 use crate::flow::FETCHES_PER_VOLUME;
 use crate::need::{Cause, Need};
-use crate::tuning::{AWAY_FOR_GOOD, FETCH_TIME, LIST_MAX, RETRY_HOPELESS_AFTER};
+use crate::tuning::{AWAY_FOR_GOOD, FETCH_TIME, LIST_MAX, RETRY_HOPELESS_AFTER, pause_after};
+
+/// The longest between two passes over what a drive fails to read.
+const PAUSE_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 enum Pass {
@@ -41,6 +45,10 @@ pub struct Repair {
     is_unsure: bool,
     /// When a gap was first left open for a source that is away.
     away_since: Option<Time>,
+    /// Since when fetches have left blocks that our drives fail to read, and have mended nothing.
+    in_vain_since: Option<Time>,
+    /// Until then new damage waits for the next pass. A drive that fails every read reports some all the time.
+    rests_until: Time,
     trims: TrimSearch,
 }
 
@@ -100,7 +108,13 @@ impl Repair {
 
     pub fn handle_damage(&mut self, cx: &mut Context, group: &mut Group) {
         group.repaired &= cx.store.is_sound(group.volume);
-        self.look_for_missing_blocks(cx, group);
+        match &mut self.pass {
+            Pass::Due(at) if cx.now < self.rests_until => {
+                *at = self.rests_until;
+                group.wake_by(cx, *at);
+            }
+            _ => self.look_for_missing_blocks(cx, group),
+        }
     }
 
     /// The shard has room for one more background fetch, and it is this volume's turn.
@@ -182,6 +196,11 @@ impl Repair {
         {
             group.note_fill_in_vain(cx);
         }
+        if missing_block.is_none() {
+            self.in_vain_since = None;
+        } else if cx.store.has_unread(group.volume, extent) {
+            self.in_vain_since.get_or_insert(cx.now);
+        }
         if let Some(missing_block) = missing_block {
             // A replica that lacks whole writes is no stand-in for one that is only restarting.
             let is_awaited = verdict == Verdict::Away
@@ -252,13 +271,16 @@ impl Repair {
             && (!due_again.is_empty()
                 || cx.store.next_missing_block(group.volume, *next).is_some());
         self.pass = Pass::None;
+        self.in_vain_since.take_if(|_| is_sound);
+        let in_vain_for = self.in_vain_since.map_or(Duration::ZERO, |since| cx.now - since);
+        self.rests_until = cx.now + pause_after(in_vain_for, PAUSE_MAX);
         if !is_sound {
-            let at = cx.now
-                + match repaired {
-                    false => FETCH_TIME / 4,
-                    true if self.is_unsure => FETCH_TIME,
-                    true => RETRY_HOPELESS_AFTER,
-                };
+            let wait = match repaired {
+                false => FETCH_TIME / 4,
+                true if self.is_unsure => FETCH_TIME,
+                true => RETRY_HOPELESS_AFTER,
+            };
+            let at = self.rests_until.max(cx.now + wait);
             self.pass = Pass::Due(at);
             group.wake_by(cx, at);
         }

@@ -57,6 +57,9 @@ const AMBUSHES: [Kind; 11] = {
     ]
 };
 
+/// A run that sends more is taken for a storm that feeds itself. It is a few times the most that any has needed.
+const MESSAGES_MAX: u64 = 5_000_000;
+
 /// What a run that kept every promise has done.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
@@ -215,6 +218,7 @@ impl Swarm {
     }
 
     fn run(mut self) -> Verdict<Tally> {
+        self.world.limit_messages(MESSAGES_MAX);
         self.world.set_load(self.load);
         if self.dice.percent(80) {
             self.world.wait_until_attached()?;

@@ -12,7 +12,7 @@ use crate::flow::{Budget, Memory};
 
 /// Among how many of a volume's requests a copy is looked for. An honest host has fewer in flight,
 /// and to miss one costs only a resend.
-const COPIES_SOUGHT_AMONG: usize = Memory::DEFAULT.late_volume_bytes() / BLOCK_BYTES;
+pub const COPIES_SOUGHT_AMONG: usize = Memory::DEFAULT.late_volume_bytes() / BLOCK_BYTES;
 
 #[derive(Default)]
 pub struct Pending {
@@ -100,11 +100,17 @@ impl Pending {
     }
 }
 
-/// One that came by another way doesn't count, since its answer may not get back.
 pub fn has_copy(held: impl Iterator<Item = Caller>, caller: Caller) -> bool {
-    let request = |it: Caller| (it.party, it.via, it.tag >> ROUND_BITS);
     matches!(caller.party, Party::Host(_))
-        && held.take(COPIES_SOUGHT_AMONG).any(|it| request(it) == request(caller))
+        && held.take(COPIES_SOUGHT_AMONG).any(|it| is_copy(it, caller))
+}
+
+/// One that came by another way doesn't count, since its answer may not get back.
+pub fn is_copy(held: Caller, caller: Caller) -> bool {
+    // Only hosts number their rounds.
+    let round_bits = if matches!(caller.party, Party::Host(_)) { ROUND_BITS } else { 0 };
+    let request = |it: Caller| (it.party, it.via, it.tag >> round_bits);
+    request(held) == request(caller)
 }
 
 #[cfg(test)]
