@@ -46,6 +46,5 @@ if error or panics:
     except TimeoutError:
         other = "no answer in 12 s"
     say("a read of block 0:", other, c.cli("status")[1][:900])
-    wrong(
-        f"the overwrite got {error or 'success'}, and its target's replica panicked {c.metric('n1', 'baton_node_replica_panics_total'):.0f} times"
-    )
+    panics = c.metric("n1", "baton_node_replica_panics_total")
+    wrong(f"the overwrite got {error or 'success'}, and its target's replica panicked {panics:.0f} times")
