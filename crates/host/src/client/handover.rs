@@ -71,4 +71,9 @@ impl Client {
         }
         Ok(this)
     }
+
+    /// Call it for each request that a restored client has had no answer to.
+    pub fn restore_unanswered(&mut self, request: &Request) {
+        self.unanswered_bytes += request.payload_bytes();
+    }
 }

@@ -1,4 +1,7 @@
 //! One NBD client's connection.
+//!
+//! Linux may read no reply until it has sent its next request: its timeout handler holds a lock that its receiver
+//! needs, and waits for its sender. So unread replies hold up only a client's reads, and its other requests pass those.
 
 mod handover;
 mod refusal;
@@ -27,8 +30,15 @@ pub use self::refusal::Refusal;
 use crate::nbd::{Command, Errno, Handshake, Knock, Offered, Outbox, ProtocolError};
 use crate::nbd::{REQUEST_BYTES, Request, Step, Terms, decode_request};
 
-/// A client that leaves this much of its replies unread is not read from either.
+/// A client that leaves this much of its replies unread is *backlogged*. Its reads are deferred.
 const UNSENT_BYTES_MAX: usize = 2 * 1024 * 1024;
+/// The most requests that a kernel block device has outstanding.
+const DEVICE_TAGS: usize = 128;
+/// A backlogged client is no longer read from once its deferred reads, or its replies' headers, take this much.
+/// A block device never gets there.
+const BACKLOG_HEADER_BYTES_MAX: usize = (DEVICE_TAGS + 1) * REQUEST_BYTES;
+/// The data of a device's unanswered writes, which are kept in case they lack room. It may have one request more.
+const KEPT_BYTES_MAX: usize = 16 * 1024 * 1024;
 /// While one attachment's clients hold this much between them, each may have only one request. That
 /// may take half of what is left of as much again, or be short.
 const HELD_BYTES_MAX: usize = 2 * IO_BYTES_MAX as usize;
@@ -38,7 +48,7 @@ const SHORT_BYTES_MAX: usize = 128 * 1024;
 #[derive(Default)]
 pub struct Shared {
     /// What they hold outside the agent's window: writes that are still arriving, and replies that
-    /// have not been read.
+    /// have not been read. A block device is left out, since it must not wait for memory that its replies hold.
     held_bytes: Cell<usize>,
     /// When one of them last sent a write or a trim.
     pub written_at: Cell<Time>,
@@ -77,7 +87,9 @@ pub struct Client {
     phase: Phase,
     /// Read from the socket, but not yet taken: part of a message, or requests that lack room.
     unread: Vec<u8>,
-    /// `unread` may hold a whole message.
+    /// `unread` starts with so many bytes of deferred reads. Only reads are unread while a write is arriving.
+    deferred_bytes: usize,
+    /// The rest of `unread` may hold a whole message.
     is_held_up: bool,
     /// A write whose data is still arriving, straight into the buffer that will be sent on.
     receiving: Option<(Request, Vec<u8>)>,
@@ -90,6 +102,8 @@ pub struct Client {
     /// It has hung up after an orderly disconnect, and is kept until its last writes are taken.
     is_gone: bool,
     unanswered: usize,
+    /// The data of those that are writes.
+    unanswered_bytes: usize,
     outbox: Outbox,
     awaits_writable: bool,
     pub shared: Rc<Shared>,
@@ -116,6 +130,11 @@ fn socket_reports(stream: &impl AsFd, flags: PollFlags) -> bool {
     rustix::io::retry_on_intr(|| poll(&mut socket, Some(&Timespec::default()))) != Ok(0)
 }
 
+/// Of the request that `input` starts with, if it has one.
+fn command_of(input: &[u8]) -> Option<Command> {
+    Some(decode_request(input).ok()??.command)
+}
+
 impl Drop for Client {
     fn drop(&mut self) {
         self.shared.held_bytes.update(|all| all - self.held_bytes);
@@ -140,6 +159,7 @@ impl Client {
             stream,
             phase: Phase::Handshake(Handshake::greet(&mut outbox.headers)),
             unread: Vec::new(),
+            deferred_bytes: 0,
             is_held_up: false,
             receiving: None,
             is_readable: false,
@@ -147,6 +167,7 @@ impl Client {
             is_leaving: false,
             is_gone: false,
             unanswered: 0,
+            unanswered_bytes: 0,
             outbox,
             awaits_writable: false,
             shared: Rc::default(),
@@ -164,12 +185,16 @@ impl Client {
     }
 
     pub fn is_crowded(&self) -> bool {
-        self.shared.held_bytes.get() >= HELD_BYTES_MAX
+        self.shared.held_bytes.get() >= HELD_BYTES_MAX && !self.is_device
+    }
+
+    fn is_backlogged(&self) -> bool {
+        self.outbox.len() >= UNSENT_BYTES_MAX
     }
 
     /// Whether its next request waits for memory, and not for it to read its own replies.
     pub fn waits_for_memory(&self) -> bool {
-        let is_ready = self.receiving.is_none() && self.outbox.len() < UNSENT_BYTES_MAX;
+        let is_ready = self.receiving.is_none() && !self.is_backlogged();
         self.has_input() && is_ready && self.is_crowded() && !self.fits_in_crowd(&self.unread)
     }
 
@@ -189,7 +214,8 @@ impl Client {
 
     fn recount(&mut self) {
         let arriving = self.receiving.as_ref().map_or(0, |(_, data)| data.capacity());
-        let before = std::mem::replace(&mut self.held_bytes, arriving + self.outbox.len());
+        let held = if self.is_device { 0 } else { arriving + self.outbox.len() };
+        let before = std::mem::replace(&mut self.held_bytes, held);
         self.shared.held_bytes.update(|all| all - before + self.held_bytes);
     }
 
@@ -260,7 +286,8 @@ impl Client {
     fn writes_before_disconnect(&self) -> Option<usize> {
         let mut queued = vec![0; rustix::io::ioctl_fionread(&self.stream).unwrap_or(0) as usize];
         let length = recv(&self.stream, &mut queued[..], RecvFlags::PEEK).map_or(0, |it| it.0);
-        let input = [&self.unread, &queued[..length]].concat();
+        let unread = if self.receiving.is_some() { &[] } else { &self.unread[..] };
+        let input = [unread, &queued[..length]].concat();
         let mut next =
             self.receiving.as_ref().map_or(0, |(it, data)| it.payload_bytes() - data.len());
         let mut writes = usize::from(self.receiving.is_some());
@@ -275,12 +302,19 @@ impl Client {
     }
 
     pub fn has_input(&self) -> bool {
-        !self.is_leaving && (self.is_readable || self.is_held_up)
+        !self.is_leaving && (self.is_readable || self.is_held_up || self.deferred_bytes > 0)
     }
 
     /// Whether more of its input may be taken now.
     pub fn may_proceed(&self, has_room: impl Fn(VolumeId) -> bool) -> bool {
-        self.may_take(&self.unread, has_room)
+        let next = self.still_deferred_bytes();
+        let has_unread = self.is_held_up || next < self.deferred_bytes;
+        let has_more = self.is_readable || has_unread && self.receiving.is_none();
+        has_more && self.may_take(&self.unread[next..], has_room)
+    }
+
+    fn still_deferred_bytes(&self) -> usize {
+        if self.is_backlogged() { self.deferred_bytes } else { 0 }
     }
 
     /// `input` is as much of its next messages as has been read.
@@ -291,7 +325,15 @@ impl Client {
         };
         let is_idle = self.unanswered == 0 && self.outbox.is_empty();
         let has_room = has_room && (!self.is_crowded() || is_idle && self.fits_in_crowd(input));
-        self.receiving.is_some() || (has_room && self.outbox.len() < UNSENT_BYTES_MAX)
+        let has_room = has_room && !(self.is_device && self.unanswered_bytes >= KEPT_BYTES_MAX);
+        self.receiving.is_some() || (has_room && (!self.is_backlogged() || self.may_read_on(input)))
+    }
+
+    /// For a backlogged client. The end of its requests waits for the reads that came before.
+    fn may_read_on(&self, input: &[u8]) -> bool {
+        let is_end = self.is_shut || command_of(input) == Some(Command::Disconnect);
+        let header_bytes = self.deferred_bytes.max(self.outbox.headers.len());
+        self.volume().is_some() && !is_end && header_bytes < BACKLOG_HEADER_BYTES_MAX
     }
 
     pub fn is_finished(&self) -> bool {
@@ -309,21 +351,36 @@ impl Client {
         if self.receiving.is_some() {
             return Ok(self.receive_data(intake)?);
         }
-        let unread = std::mem::take(&mut self.unread);
+        if self.still_deferred_bytes() < self.deferred_bytes {
+            (self.deferred_bytes, self.is_held_up) = (0, true);
+        }
+        let mut unread = std::mem::take(&mut self.unread);
         let mut length = unread.len();
         scratch[..length].copy_from_slice(&unread);
         if !self.is_held_up {
             let result = recv(&self.stream, &mut scratch[length..], RecvFlags::empty());
             length += self.note_read(result, scratch.len() - length)?;
         }
-        let mut input = &scratch[..length];
+        // The socket's end is read again after the deferred reads.
+        if self.deferred_bytes > 0 && std::mem::take(&mut self.is_leaving) {
+            (self.is_readable, self.is_shut) = (true, true);
+        }
+        unread.truncate(self.deferred_bytes);
+        let mut input = &scratch[self.deferred_bytes..length];
         while !self.is_leaving {
             self.is_held_up = !input.is_empty() && !self.may_take(input, |v| intake.has_room(v));
-            if self.is_held_up || !self.take_message(&mut input, disks, intake)? {
+            if self.is_held_up {
+                break;
+            } else if self.is_backlogged()
+                && matches!(command_of(input), Some(Command::Read | Command::BlockStatus))
+            {
+                unread.extend(input.split_off(..REQUEST_BYTES).expect("it is whole"));
+                self.deferred_bytes = unread.len();
+            } else if !self.take_message(&mut input, disks, intake)? {
                 break;
             }
         }
-        self.unread = input.to_vec();
+        self.unread = [&unread, input].concat();
         if self.receiving.is_some() && self.is_readable {
             self.receive_data(intake)?;
         }
@@ -338,6 +395,7 @@ impl Client {
             terms.reply(request, result, &mut self.outbox);
         }
         self.unanswered -= 1;
+        self.unanswered_bytes -= request.payload_bytes();
         self.recount();
     }
 
@@ -407,6 +465,7 @@ impl Client {
             _ if self.is_gone && !request.command.changes_data() => {}
             Phase::Transmission(terms) if data.len() == request.payload_bytes() => {
                 self.unanswered += 1;
+                self.unanswered_bytes += data.len();
                 intake.take(terms, request, data.into());
             }
             _ => self.receiving = Some((request, data)),

@@ -105,6 +105,17 @@ impl Pair {
         self.server.reply(&request, result);
     }
 
+    /// Leaves the reply to a long read unread.
+    fn backlog(&mut self) {
+        self.say(&request(READ, 0, 4 << 20)).unwrap();
+        self.answer_last(Ok(Completion::Data([vec![0; 4 << 20].into()].into())));
+        self.server.send(self.poll.registry(), Token(1)).unwrap();
+    }
+
+    fn commands(&self) -> Vec<Command> {
+        self.taken.requests.iter().map(|(request, _)| request.command).collect()
+    }
+
     fn ios(&self) -> Vec<Result<Io, Errno>> {
         self.taken.requests.iter().map(|(_, io)| io.clone()).collect()
     }
@@ -198,7 +209,7 @@ fn requests_that_lack_room_wait_and_none_is_lost() {
 }
 
 #[test]
-fn a_client_that_leaves_its_replies_unread_is_not_read_from() {
+fn the_reads_of_a_client_that_leaves_its_replies_unread_wait() {
     let mut pair = Pair::transmitting();
     let data = Bytes::from_iter((0..4 << 20).map(|i| (i / 511) as u8));
     pair.say(&request(READ, 0, 4 << 20)).unwrap();
@@ -210,6 +221,73 @@ fn a_client_that_leaves_its_replies_unread_is_not_read_from() {
     assert!(pair.replies()[16..] == data);
     pair.say(&[]).unwrap();
     assert_eq!(pair.ios().len(), 1);
+}
+
+/// H1120.
+#[test]
+fn a_client_that_reads_no_reply_until_it_has_sent_its_writes_is_served() {
+    for (is_device, others_bytes) in [(false, 0), (true, 0), (true, 2 * HELD_BYTES_MAX)] {
+        let mut pair = Pair::transmitting();
+        (pair.server.is_device, pair.taken.room) = (is_device, usize::MAX);
+        pair.backlog();
+        pair.server.shared.held_bytes.update(|it| it + others_bytes);
+        let write = [request(WRITE, 0, 65_536), vec![1; 65_536]].concat();
+        pair.say(&request(READ, 0, 512).repeat(DEVICE_TAGS - 9)).unwrap();
+        (0..8).for_each(|_| pair.say(&write).unwrap());
+        assert_eq!(pair.commands(), [Command::Write; 8]);
+
+        pair.replies();
+        pair.say(&[]).unwrap();
+        assert_eq!(pair.commands()[8..], [Command::Read; DEVICE_TAGS - 9]);
+    }
+}
+
+#[test]
+fn a_client_that_never_reads_a_reply_is_soon_read_from_no_more() {
+    for command in [READ, TRIM] {
+        let mut pair = Pair::transmitting();
+        pair.backlog();
+        for _ in 0..50 {
+            pair.say(&request(command, 0, 512).repeat(50)).unwrap();
+            (0..pair.ios().len()).for_each(|_| pair.answer_last(Ok(Completion::Ok)));
+        }
+        assert!(rustix::io::ioctl_fionread(&pair.server.stream).unwrap() > 2000 * 28);
+    }
+}
+
+#[test]
+fn deferred_reads_are_taken_before_the_end_of_a_clients_requests() {
+    for end in [request(DISCONNECT, 0, 0), Vec::new()] {
+        let mut pair = Pair::transmitting();
+        pair.backlog();
+        pair.say(&[request(READ, 0, 512), request(TRIM, 0, 512), end.clone()].concat()).unwrap();
+        if end.is_empty() {
+            pair.peer.shutdown(std::net::Shutdown::Write).unwrap();
+            // It reads the end before an event has told of it.
+            pair.server.receive(&mut [0; 1024], &[], &mut pair.taken).unwrap();
+        }
+        pair.replies();
+        while pair.server.has_input() && pair.server.may_proceed(|_| true) {
+            pair.server.receive(&mut [0; 1024], &[], &mut pair.taken).unwrap();
+        }
+        assert_eq!(pair.commands(), [Command::Trim, Command::Read]);
+        assert!(pair.server.has_disconnected());
+    }
+}
+
+/// H1122. The agent has room for more, as it does once such writes have been refused and are held.
+#[test]
+fn a_devices_unanswered_writes_take_bounded_memory() {
+    let mut pair = Pair::transmitting();
+    (pair.server.is_device, pair.taken.room) = (true, usize::MAX);
+    let fitting = KEPT_BYTES_MAX / 65_536;
+    for _ in 0..=fitting {
+        pair.say(&[request(WRITE, 0, 65_536), vec![1; 65_536]].concat()).unwrap();
+    }
+    assert_eq!(pair.ios().len(), fitting);
+    pair.answer_last(Ok(Completion::Ok));
+    pair.say(&[]).unwrap();
+    assert_eq!(pair.ios().len(), fitting);
 }
 
 #[test]

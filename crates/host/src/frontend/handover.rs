@@ -78,8 +78,11 @@ impl Frontend {
             }
         }
         self.requests = saved.requests;
-        for Pending { client, .. } in self.requests.pending.values_mut() {
+        for Pending { client, request, .. } in self.requests.pending.values_mut() {
             *client = tokens.get(&client.0).copied().unwrap_or(NO_CLIENT);
+            if let Some(client) = self.clients.get_mut(client) {
+                client.restore_unanswered(request);
+            }
         }
         Ok(())
     }
