@@ -1641,3 +1641,8 @@ Model-reviewed: as strict for the new rule.
 | Test | What has changed | Review |
 | --- | --- | --- |
 | `merge_behind_a_sweep`, in the store's `snapshots/turns.rs` | It runs with no scrub. Since [L910](bugs/L910-a-merge-hides-rot-from-a-reading.md) the scrub's findings outlast a merge, and so hid the planted bug from the assertion that is meant to catch it. Its assertions are the same. | Pending. |
+## Zeroing across short holes
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `scattered_blocks_are_zeroed_by_one_write` | It asserted that short holes are written, which was [W1104](bugs/W1104-a-zeroing-fills-holes.md). `the_short_holes_between_scattered_blocks_stay_holes` asserts each request as exactly, and that no hole is filled. | Not yet reviewed. |

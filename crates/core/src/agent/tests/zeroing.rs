@@ -30,15 +30,18 @@ fn zeros_that_keep_their_space_free_no_block_and_fill_no_hole() {
     assert_eq!(story.sectors(1, 1), [0]);
 }
 
+/// W1104.
 #[test]
-fn scattered_blocks_are_zeroed_by_one_write() {
+fn the_short_holes_between_scattered_blocks_stay_holes() {
     let mut story = Story::owner(1);
-    [1, 3, 9].into_iter().for_each(|block| _ = story.write(1, block * 4 * KIB, 4 * KIB, 1));
+    [1, 3, 4].into_iter().for_each(|block| _ = story.write(1, block * 4 * KIB, 4 * KIB, 1));
     story.serve_all();
     zero_in_place(&mut story, 0, MIB);
     story.serve();
-    let pieces = ["zero#3 0+1", "write#4 1+9", "zero#5 10+246"];
+    let pieces = ["zero#3 0+1", "write#4 1+1", "zero#5 2+1", "write#6 3+2", "zero#7 5+251"];
     assert_eq!(story.sent(), pieces.map(|piece| format!("n1: v1 {piece}")));
+    story.serve_all();
+    assert_eq!(allocated(&story), [1, 3, 4]);
 }
 
 #[test]

@@ -21,10 +21,6 @@ use crate::agent::job::{JobKey, Jobs, Part};
 use crate::agent::limits::IO_BYTES_MAX;
 use crate::agent::piece::{self, Change, Contents, bytes_of, intersection};
 
-/// A shorter hole between two allocated runs is written with them, which saves two requests. Nodes
-/// allocate in units of this size, so it takes no more room.
-const HOLE_BYTES_MIN: u64 = 64 << 10;
-
 /// One zeroing of each length is under way at a time. So a short one never waits for a long one to
 /// end, and only two lists of pieces take memory.
 #[derive(Clone, Copy, PartialEq)]
@@ -172,16 +168,8 @@ fn span(pieces: &VecDeque<Write>) -> Option<Blocks> {
     Some(Blocks { first, count: last.first - first + last.count })
 }
 
-/// The allocated parts of `bytes`, in order and apart, with short holes bridged.
+/// The allocated parts of `bytes`, in order and apart. Even a hole of one block is left out, since it may take no room.
 fn to_overwrite(allocated: &[Blocks], bytes: &Range<u64>) -> Vec<Range<u64>> {
     let clipped = allocated.iter().map(|run| intersection(bytes, &bytes_of(*run)));
-    let mut runs = baton_proto::union(clipped.filter(|run| !run.is_empty()).collect());
-    runs.dedup_by(|next, run| {
-        let is_near = next.start - run.end < HOLE_BYTES_MIN;
-        if is_near {
-            run.end = next.end;
-        }
-        is_near
-    });
-    runs
+    baton_proto::union(clipped.filter(|run| !run.is_empty()).collect())
 }
