@@ -319,6 +319,7 @@ impl Session {
             } else if parks {
                 order.park(cx, jobs, write);
             } else if is_hopeless {
+                order.retry_overwritten(jobs, &write);
                 jobs.finish_piece(cx, write.job, Err(error));
             } else {
                 job.is_retried |= was_refused;

@@ -177,6 +177,25 @@ fn a_whole_write_mends_a_block_that_is_out_of_reach_and_ends_the_partial_ones_be
     assert_eq!(story.sectors(1, 4), [3, 3, 4, 3]);
 }
 
+/// W1103.
+#[test]
+fn partial_writes_land_in_order_though_the_whole_write_that_covered_them_lacks_room() {
+    let mut story = Story::owner(1);
+    story.write(1, 0, 4 * KIB, 1);
+    story.serve_all();
+    let trim = story.submit(1, Io::Zero { offset: 0, length: 1024, keeps_space: false });
+    let [earlier, whole, later] = [(512, 1024, 2), (0, 128 * KIB, 3), (1024, 512, 4)]
+        .map(|(offset, length, byte)| story.write(1, offset, length, byte));
+    story.wait_ms(1500);
+    let place = story.sent().iter().position(|it| it.ends_with(" 0+32")).unwrap();
+    story.answer_one(place, Answer::Refused(Refusal::NoSpace));
+    story.wire.retain(|(to, it)| !describe(*to, it).contains("write"));
+    story.serve_all();
+    assert_eq!(story.result(whole), Some(Err(IoError::NoSpace)));
+    assert_eq!([trim, earlier, later].map(|id| story.is_acknowledged(id)), [true; 3]);
+    assert_eq!(story.sectors(1, 4), [0, 2, 4, 1]);
+}
+
 #[test]
 fn overlapping_writes_and_zeroings_land_in_order_however_long_their_reads_wait() {
     for seed in 0..500 {

@@ -8,11 +8,12 @@ use baton_proto::planted::Bug;
 use baton_proto::{Blocks, Op, Time};
 use rustc_hash::FxHashSet;
 
+use super::reads::Purpose;
 use super::writes::Write;
 use super::zeroing::Length;
 use super::{Order, Outlet};
 use crate::agent::disk::{Claim, Errand, Queue};
-use crate::agent::job::{Effect, JobKey, Jobs};
+use crate::agent::job::{Effect, JobKey, Jobs, Overwritten};
 use crate::agent::limits::REQUEST_BYTES;
 use crate::agent::piece::{Change, intersection};
 use crate::agent::retransmit::Flight;
@@ -158,20 +159,42 @@ impl Order {
         let is_covered =
             |op: &Op| matches!(op, Op::Read { blocks, .. } if overlap(*blocks, whole.blocks));
         let reads = reads_for_writes(to.queue).filter(|(_, flight)| is_covered(&flight.op));
-        let (mut jobs, numbers): (Vec<_>, Vec<_>) = reads.map(|(job, it)| (job, it.number)).unzip();
-        for number in numbers {
-            to.queue.recall(number..number + 1, |_| true);
+        for number in Vec::from_iter(reads.map(|(_, it)| it.number)) {
+            let read =
+                to.queue.recall(number..number + 1, |_| true).pop().expect("it is in flight");
+            let (
+                Errand::Read(job, Purpose { partial: Some(partial), .. }),
+                Op::Read { blocks, .. },
+            ) = (read.errand, read.op)
+            else {
+                unreachable!("it is the read for a partial write")
+            };
+            to.jobs.note_overwritten(whole.job, Overwritten { job, blocks, partial });
         }
         self.blocks_being_read.retain(|&block| !whole.blocks.range().contains(&block.into()));
-        for earlier in (0..place).rev() {
-            if self.writes[earlier].is_partial()
-                && overlap(self.writes[earlier].blocks, whole.blocks)
-            {
-                jobs.extend(self.writes.remove(earlier).map(|it| it.job));
+        let later = self.writes.split_off(place);
+        for write in std::mem::take(&mut self.writes) {
+            match write {
+                Write { job, blocks, change: Change::Partial(partial) }
+                    if overlap(blocks, whole.blocks) =>
+                {
+                    to.jobs.note_overwritten(whole.job, Overwritten { job, blocks, partial })
+                }
+                other => self.writes.push_back(other),
             }
         }
-        jobs.iter().for_each(|&job| to.jobs[job].effect = Effect::Sent);
-        to.jobs[whole.job].overwrites.extend(jobs);
+        self.writes.extend(later);
+    }
+
+    /// For a write that is refused. The partial writes that it was to overwrite may need no room, so they are sent
+    /// after all. They go before all that are waiting.
+    pub fn retry_overwritten(&mut self, jobs: &mut Jobs, refused: &Write) {
+        let earlier = jobs.take_overwritten(refused.job, refused.blocks);
+        for Overwritten { job, blocks, partial } in earlier.into_iter().rev() {
+            // The disk's parking may have ended since this piece left the queue.
+            jobs[job].is_parked = false;
+            self.retry(Write { job, blocks, change: Change::Partial(partial) });
+        }
     }
 
     fn is_being_read(&self, blocks: Blocks) -> bool {
