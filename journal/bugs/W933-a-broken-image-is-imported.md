@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed, except for a pipe with no `--size` that breaks at the end of a sector, if its disk states no greater length.
 
 ## Who found it
 
@@ -14,14 +14,20 @@ An independent tester.
 
 ## Cause
 
-The end of a pipe is taken for the end of the disk (`baton/src/image.rs`). The readers of OVAs and of images' headers miss the other two (`ova.rs`, `headers.rs`).
+- The end of a pipe was taken for the end of the disk.
+- A POSIX sparse member looks like a plain file, but holds a map and then its data. One in GNU's older format was overlooked, so the other disk of two was chosen unasked.
+- QEMU rounds a file's length up to a sector, and reads zeros there.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+- A raw pipe with no `--size` is refused if it ends within a sector, or before the end that its GPT, MBR, ext4 or XFS states (`raw_length.rs`). Requiring `--size` would have broken every script that pipes a whole image.
+- A sparse member of either format counts as a disk, and is refused with the way round.
+- A VHDX must be whole sectors long.
 
-Require the size of a raw pipe. Read such a member rightly or refuse it, and refuse the short VHDX.
+## What it cost
 
-## Test
+A piped image that is meant to be shorter than its partition table says needs `--size`. One that ends within a sector must come from a file.
 
-The cases [`import_of_broken_pipe`](../../crates/baton/tests/cases/import_of_broken_pipe.sh), [`sparse_ova_imports_garbage`](../../crates/baton/tests/cases/sparse_ova_imports_garbage.sh) and [`cut_vhdx_is_imported`](../../crates/baton/tests/cases/cut_vhdx_is_imported.sh) are expected to fail.
+## Tests
+
+The cases [`import_of_broken_pipe`](../../crates/baton/tests/cases/import_of_broken_pipe.sh), [`sparse_ova_imports_garbage`](../../crates/baton/tests/cases/sparse_ova_imports_garbage.sh) and [`cut_vhdx_is_imported`](../../crates/baton/tests/cases/cut_vhdx_is_imported.sh), and `an_image_is_imported_from_a_pipe_and_one_of_the_wrong_length_leaves_nothing`.

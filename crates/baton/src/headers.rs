@@ -21,8 +21,9 @@ pub fn check(file: &File, format: Format) -> Result<(), &'static str> {
         Format::Vmdk => image.vmdk(),
         Format::Vhd => image.vhd(),
         Format::Vdi => image.vdi(),
-        // QEMU follows no VHDX to its parent. It refuses those, and any that is cut short.
-        Format::Vhdx => require(image.bytes(0, 8)? == b"vhdxfile", UNREADABLE),
+        // QEMU follows no VHDX to its parent. It refuses those, and any that lacks a whole sector.
+        Format::Vhdx => require(image.bytes(0, 8)? == b"vhdxfile", UNREADABLE)
+            .and(require(image.length.is_multiple_of(SECTOR_BYTES), CUT_SHORT)),
         Format::Raw | Format::Qcow2 => unreachable!("those are our own formats"),
     }
 }

@@ -24,7 +24,7 @@ use crate::remote::if_found;
 use crate::sums::{Contents, NO_BASE};
 use crate::tool::{Interruptions, QEMU_IMG, check_in_reach, check_serves, open_export};
 use crate::unpack::{spool, unpack};
-use crate::{foreign, headers, size};
+use crate::{foreign, headers, raw_length, size};
 
 #[derive(clap::Args)]
 pub struct Import {
@@ -144,7 +144,7 @@ impl Import {
         let mut size = self.size.unwrap_or(filler.size_for(piece.len() as u64));
         let bar = out.progress(format!("importing {}", self.name), u64::MAX, "{bytes}");
         let misfit = |how| Error::Usage(format!("the pipe has brought {how} than --size says"));
-        let first_size = size;
+        let (first_size, stated) = (size, raw_length::stated_in(&piece));
         let copy = async |volume: &Volume, uri: &str| {
             let mut at = 0;
             while !piece.is_empty() {
@@ -165,8 +165,21 @@ impl Import {
             }
             bar.finish();
             // No disk ends within a sector.
-            let is_cut = self.size.is_some() && !at.is_multiple_of(SECTOR_BYTES);
-            if is_cut || filler.size_for(at) < size { Err(misfit("less")) } else { Ok(()) }
+            let is_cut = !at.is_multiple_of(SECTOR_BYTES);
+            let broken = |why: &str| {
+                Error::Usage(format!(
+                    "the pipe has ended after {at} bytes, {why}, so it seems to have broken. If that is \
+                     the whole image, save it in a file and import that"
+                ))
+            };
+            match (self.size, stated) {
+                (Some(_), _) if is_cut || filler.size_for(at) < size => Err(misfit("less")),
+                (None, _) if is_cut => Err(broken("within a sector")),
+                (None, Some((what, bytes))) if at < bytes => {
+                    Err(broken(&format!("but the disk's {what} needs {bytes}")))
+                }
+                _ => Ok(()),
+            }
         };
         let copy =
             async |volume: &Volume, uri: &str| interruptions.cut_short({ copy }(volume, uri)).await;

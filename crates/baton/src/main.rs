@@ -36,6 +36,7 @@ mod pasted;
 mod pipe;
 mod qcow2;
 mod qemu;
+mod raw_length;
 mod remote;
 mod resumption;
 mod role;

@@ -9,13 +9,15 @@ use ring::digest::{self, Context};
 use crate::error::Error;
 
 const MANIFEST_BYTES_MAX: u64 = 1 << 20;
-const WAY_ROUND: &str = "To import it all the same, run `tar -xf` on it, and import the disk";
+pub const WAY_ROUND: &str = "To import it all the same, run `tar -xf` on it, and import the disk";
 
 /// A plain file in the archive.
 pub struct Member {
     pub name: PathBuf,
     pub at: u64,
     pub length: u64,
+    /// If so, those bytes are not its contents: its holes are left out.
+    pub is_sparse: bool,
 }
 
 pub struct Contents {
@@ -28,13 +30,17 @@ impl Contents {
     pub fn of(file: &File) -> io::Result<Self> {
         let (mut members, mut manifest) = (Vec::new(), Vec::new());
         for entry in tar::Archive::new(file).entries_with_seek()? {
-            let entry =
+            let mut entry =
                 entry.map_err(|_| io::Error::other("it is damaged, or is no tar archive"))?;
-            if !entry.header().entry_type().is_file() {
+            let kind = entry.header().entry_type();
+            if !kind.is_file() && !kind.is_gnu_sparse() {
                 continue;
             }
+            let mut extensions = entry.pax_extensions()?.into_iter().flatten().flatten();
+            let is_sparse = kind.is_gnu_sparse()
+                || extensions.any(|it| it.key_bytes().starts_with(b"GNU.sparse."));
             let (name, at) = (entry.path()?.into_owned(), entry.raw_file_position());
-            let member = Member { name, at, length: entry.size() };
+            let member = Member { name, at, length: entry.size(), is_sparse };
             if member.name.extension().is_some_and(|it| it.eq_ignore_ascii_case("mf")) {
                 if manifest.len() as u64 + member.length > MANIFEST_BYTES_MAX {
                     return Err(io::Error::other(format!(

@@ -103,7 +103,7 @@ async fn extract(
     let mut disks = Vec::from_iter(contents.members.iter().filter(|it| is_disk(&it.name)));
     let names = Vec::from_iter(disks.iter().map(|it| &it.name));
     disks.retain(|it| wanted.is_none_or(|wanted| it.name.ends_with(wanted)));
-    let [disk @ ova::Member { name, at, length }] = disks[..] else {
+    let [disk @ ova::Member { name, at, length, is_sparse }] = disks[..] else {
         return Err(Error::Usage(match names.is_empty() {
             true => {
                 "no plain file in it is named like a disk. Run `tar -xf` on it, and import the disk"
@@ -112,6 +112,12 @@ async fn extract(
             false => format!("choose one of its disks with --disk: {names:?}"),
         }));
     };
+    if *is_sparse {
+        return Err(Error::Usage(format!(
+            "{name:?} is stored as a sparse file. {}",
+            ova::WAY_ROUND
+        )));
+    }
     if at.saturating_add(*length) > file.metadata()?.len() {
         return Err(Error::Usage("it has been cut short".into()));
     }

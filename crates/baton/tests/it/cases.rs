@@ -26,9 +26,9 @@ cases! {
     #[ignore = "needs Kubernetes"] read_only_pod_reads_stale { known_bug!("W930" fails with "the read-only pod read"); }
     #[ignore = "a guest"] read_only_device_reads_stale { known_bug!("W930" fails with "the read-only pod read"); }
     #[ignore = "needs Kubernetes"] salvage_then_migration { known_bug!("W931" fails with "the target lacks a write"); }
-    import_of_broken_pipe { known_bug!("W933" fails with "became a finished volume"); }
-    sparse_ova_imports_garbage { known_bug!("W933" fails with "the volume is not the disk"); }
-    cut_vhdx_is_imported { known_bug!("W933" fails with "the volume is not the disk"); }
+    import_of_broken_pipe {}
+    sparse_ova_imports_garbage {}
+    cut_vhdx_is_imported {}
     #[ignore = "a guest"] grown_guest_gets_errors_after_its_move { known_bug!("W934" fails with "writes got EIO"); }
     #[ignore = "a guest"] paused_guest_misses_a_growth { known_bug!("W934" fails with "the guest still says"); }
     #[ignore = "needs OVMF"] uefi_large_file {}

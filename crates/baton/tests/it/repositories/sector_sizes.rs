@@ -84,6 +84,10 @@ fn an_image_is_imported_from_a_pipe_and_one_of_the_wrong_length_leaves_nothing()
     import("image", "long --size 32M").failed(2, "more than --size");
     fs::write(&path, &image[..length - 1]).unwrap();
     import("image", &format!("cut --size {length}")).failed(2, "less than --size");
+    import("image", "cut").failed(2, "within a sector");
+    fs::write(&path, [&b"XFSB\0\0\x10\0"[..], &256_u64.to_be_bytes(), &[0; 4080]].concat())
+        .unwrap();
+    import("image", "cut").failed(2, "file system needs 1048576");
     import("image2", "guessed").failed(2, "--format");
     assert_eq!((count(&cluster, "volumes"), count(&cluster, "attachments")), (3, 0));
 }
