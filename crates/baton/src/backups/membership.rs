@@ -171,12 +171,12 @@ async fn last_backup(
     cluster: &str,
     present: &[String],
 ) -> Result<Option<Manifest>, Error> {
-    use baton_backup::Error::{Damaged, NotFound, Unreadable};
+    use baton_backup::Error::{Damaged, NotFound};
     let readable = || history.backups().filter(|it| it.is_readable());
     let own = readable().rfind(|it| it.cluster.as_deref() == Some(cluster));
     for backup in readable().next_back().into_iter().chain(own) {
         let manifest = match vm.manifest(backup.id).await {
-            Err(NotFound(_) | Damaged { .. } | Unreadable { .. }) => continue,
+            Err(NotFound(_) | Damaged { .. }) => continue,
             manifest => manifest?,
         };
         for name in present.iter().filter(|&name| volumes_of(&manifest).any(|it| it == name)) {
