@@ -282,7 +282,8 @@ impl Controller {
         let volume_problems =
             VolumeProblems::new(&upkeep, &catalog, &targets, &fleet, &volume_views);
         let last_copies = LastCopies::new(&catalog, &targets, &fleet, &volume_views);
-        let successions = Successions::new(&catalog, &targets, &fleet, &numbers, &hosts, &copies);
+        let successions =
+            Successions::new(&catalog, &targets, &fleet, &numbers, &hosts, &copies, &standby_guard);
         let old_salvages = OldSalvages::new(&links, &targets, &fleet, &registrar);
         let replaced =
             Replaced::new(&catalog, &targets, &deletions, &remnants, &successions, &old_salvages);

@@ -285,6 +285,7 @@ impl<'a> Turn<'a> {
         let (api, name) = (self.api, unique("standby"));
         let volumes = Vec::from_iter(manifest.disks.iter().map(|disk| disk.volume.clone()));
         for volume in volumes.iter().filter(|_| self.record.revision == 0) {
+            self.free_name(volume).await?;
             if_found(api.volume(volume).await)?.map_or(Ok(()), |_| Err(not_ours(volume)))?;
         }
         let cluster = self.storable(cluster).await?;
@@ -389,6 +390,7 @@ impl<'a> Turn<'a> {
                     .map(|_| false)?)
             }
             None => {
+                self.free_name(name).await?;
                 match self.api.create_new_volume(name, *size_bytes, &self.record.id, beside).await {
                     Err(error) if error.code() == Some(Code::Exists) => Err(not_ours(name)),
                     volume => {
@@ -403,6 +405,36 @@ impl<'a> Turn<'a> {
                 }
             }
         }
+    }
+
+    /// A disk may have moved to this VM from another, whose standby still has a volume of that name.
+    async fn free_name(&self, name: &String) -> Result<(), Error> {
+        let api = self.api;
+        let Some(Volume { id, .. }) = if_found(api.volume(name).await)? else { return Ok(()) };
+        let has_it = |it: &Standby| {
+            it.name != self.record.name
+                && it.state == StandbyState::Following
+                && it.volumes.get(name) == Some(&id)
+        };
+        let Some(record) = api.all::<Standby>().await?.into_iter().find(has_it) else {
+            return Ok(());
+        };
+        let (vm, mut other) = (record.name.clone(), Turn { api, record });
+        if !other.is_former_disk(name) {
+            return Err(Error::Conflict(format!(
+                "standby {vm} has the volume {name}, so standby {} waits. Back {vm} up without it, \
+                 or if that VM is gone, run `baton standby delete {vm}`",
+                self.record.name
+            )));
+        }
+        let Some(volume) = other.volume(name).await? else { return Ok(()) };
+        let is_used = other.may_be_used(&volume).await?;
+        other.record.volumes.remove(name);
+        other.save().await?;
+        if !is_used {
+            keep_former_disk(api, &vm, &volume).await;
+        }
+        Ok(())
     }
 
     async fn promote(&mut self) -> Result<Standby, Error> {
@@ -573,7 +605,7 @@ impl<'a> Turn<'a> {
                 (None, Some(_)) => {
                     let vm = &self.record.name;
                     return Err(Error::Conflict(format!(
-                        "{name} has been deleted: run `baton standby delete {vm}`"
+                        "{name} has been deleted or salvaged: run `baton standby delete {vm}`"
                     )));
                 }
                 (volume, None) => {

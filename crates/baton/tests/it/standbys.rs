@@ -88,6 +88,20 @@ fn a_standby_that_the_last_release_has_only_exported_goes_on() {
     pair.boot(2, 3);
 }
 
+/// W1150.
+#[test]
+fn a_volume_that_is_salvaged_during_an_update_is_unfinished() {
+    let pair = Pair::new();
+    pair.update(1);
+    let update = json!({ "backup": "", "volumes": ["disk"], "name": "standby-0123456789abcdef" });
+    save_next(&pair.second.api, pair.record(), "applying", update);
+    kill(&pair.second, &["n1", "n2"]);
+    pair.run("volume salvage disk --accept-data-loss").ok();
+    revive(&pair.second, &["n1", "n2"]);
+    wait_until("it was placed", || pair.second.api.volume("disk").health == VolumeHealth::Healthy);
+    pair.run("attachment create vm --host h1 disk").failed(4, "unfinished");
+}
+
 /// H240. The attach is what a follower sends next, after the save.
 #[test]
 fn an_overtaken_follower_attaches_nothing() {

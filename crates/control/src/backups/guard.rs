@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use baton_api::{Change, NewSnapshot, Standby, StandbyState, is_standbys, last_writer};
 use baton_plan::rebuild::{Contents, Standing};
-use baton_proto::VolumeId;
+use baton_proto::{State, VolumeId};
 
 use super::PAUSE_MIN;
 use crate::catalog::rows::{Happening, Snapshot, Unfinished, Volume, Work};
@@ -91,6 +91,20 @@ impl StandbyGuard {
             return Ok(());
         }
         Err(Failure::HalfUpdated { volume: volume.name.clone(), standby: standby.name })
+    }
+
+    /// Whether this copy of the volume may hold part of a standby's update.
+    pub async fn may_be_half_updated(&self, volume: &Volume, copy: &State) -> Result<bool> {
+        let Some(standby) = self.standby_of(volume).await? else { return Ok(false) };
+        let mut labels = copy.snapshots.live().filter_map(|it| copy.labels.snapshot(it.id));
+        Ok(match (standby.state, standby.applied, standby.applying) {
+            (StandbyState::Promoted, ..) => false,
+            // The copy may be behind, and end within the last update.
+            (StandbyState::Following, Some(applied), None) => {
+                !labels.any(|it| it.name == applied.name)
+            }
+            _ => true,
+        })
     }
 
     /// Refuses a volume that an update has made, and has yet to record and fill.

@@ -36,6 +36,11 @@ impl Volume {
         }
     }
 
+    /// Gives the mark to a copy of a standby's volume, as if a restore had been cut short.
+    pub fn mark_half_updated(&mut self) {
+        self.creator = Some(format!("{UNFINISHED}unfinished-restore-{:016x}", self.id.0));
+    }
+
     pub fn mark_finished(&mut self) {
         if let Some(filler) = self.filler().filter(|it| is_filler(it)) {
             self.creator = Some(format!("{FINISHED}{filler}"));

@@ -11,6 +11,7 @@ use baton_proto::{
 use futures_util::future::join_all;
 
 use crate::attachments::migrations::drop_disk;
+use crate::backups::guard::StandbyGuard;
 use crate::catalog::rows::{
     Attachment, Deed, Ended, Happening, Left, Migration, Move, Source, Volume, VolumeName, Work,
     event, is_nameless, name_before_deletion, now_ms,
@@ -33,6 +34,7 @@ part! {
         numbers: Arc<Numbers>,
         hosts: Arc<Hosts>,
         copies: Arc<Copies>,
+        standby_guard: Arc<StandbyGuard>,
     }
 }
 
@@ -73,7 +75,10 @@ impl Successions {
             };
             let source = Source::of_remnant(remnant.id(), remnant.state.applied, pin);
             Clones::begin(&mut transaction, id, &source);
-            let clone = Volume { name: name.to_owned(), id, ..before.unplaced_clone(source) };
+            let mut clone = Volume { name: name.to_owned(), id, ..before.unplaced_clone(source) };
+            if self.standby_guard.may_be_half_updated(&before, &remnant.state).await? {
+                clone.mark_half_updated();
+            }
             new = Some(self.add_successor(&mut transaction, clone, &before, remnant).await?);
         }
         Caller::check_current()?;

@@ -56,6 +56,30 @@ fn a_promotion_keeps_a_former_disk_under_another_name() {
     assert_eq!((read(&pair.second, &[&kept]), count(&pair.second, "snapshots")), (vec![7], 0));
 }
 
+/// H1149.
+#[test]
+fn a_disk_that_moves_to_another_vm_passes_to_its_standby() {
+    let pair = Pair::new();
+    let first = |words: &str| Ran::from(&mut pair.command(&pair.first, words)).ok();
+    let follow = || pair.run("standby follow heir --host h1 --once");
+    pair.first.api.vm("heir", "h1", &["heir"], GIB);
+    first("volume create data --size 1M");
+    first("attachment add-disk vm data");
+    pair.update(1);
+    first("backup create heir --host h2");
+    follow().ok();
+
+    first("attachment remove-disk vm data");
+    first("attachment delete heir");
+    write(&attach(&pair.first, "heir", &["heir", "data"])["data"], 7);
+    first("backup create heir --host h2");
+    follow().failed(4, "standby vm has the volume data");
+    pair.update(2);
+    follow().ok();
+    pair.run("standby promote heir").ok();
+    assert_eq!(read(&pair.second, &["data"]), [7]);
+}
+
 /// H1040.
 #[test]
 fn a_standby_follows_a_vm_that_is_restored_from_before_a_growth() {
