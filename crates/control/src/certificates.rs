@@ -145,8 +145,8 @@ impl Certificates {
                     }
                 }
                 let at_risk = match is_final {
-                    true => self.losses.surely_without(&node, &exempt).await?,
-                    false => self.losses.without_but_for(&node, &exempt).await?,
+                    true => self.losses.surely_without(&node, exempt).await?,
+                    false => self.losses.without(&node, exempt).await?,
                 };
                 Ok(at_risk.first)
             }
@@ -173,7 +173,7 @@ impl Certificates {
                 // Two nodes that may each go, but not both, must not be let go at once.
                 transaction.get::<RosterVersion>("").await?;
                 self.registrar.refresh().await?;
-                let at_risk = self.losses.surely_without(&node, &Default::default()).await?;
+                let at_risk = self.losses.surely_without(&node, Default::default()).await?;
                 if at_risk.count > 0 {
                     return Err(Failure::RevokesLastCopies(node.name, list(&at_risk.first)));
                 }

@@ -146,7 +146,8 @@ impl Controller {
         let hosts = Hosts::new(&catalog, &links, &fleet, &registrar, &versions);
         let old_rebuilds = OldRebuilds::new(&catalog, &fleet, &continuity);
         let deletions = Deletions::new(&catalog, &links, &targets, &fleet, &old_rebuilds);
-        let remnants = Remnants::new(&catalog, &links, &fleet);
+        let deposits = Deposits::new(&catalog, &links);
+        let remnants = Remnants::new(&catalog, &links, &fleet, &deposits);
         let copies = Copies::new(&catalog, &links, &targets, &fleet, &remnants);
         let stakes = Stakes::new(&catalog, &fleet, &registrar);
         let drives = Drives::new(&catalog, &links, &fleet, &write_offs);
@@ -319,21 +320,11 @@ impl Controller {
         let past_migrations = PastMigrations::new(&upkeep, &catalog);
         let drains = Drains::new(&catalog, &links, &fleet);
         let lost_disks = LostDisks::new(&catalog, &targets, &fleet, &registrar, &stakes);
-        let approvals = Approvals::new(
-            &catalog,
-            &links,
-            &targets,
-            &fleet,
-            &write_offs,
-            &stakes,
-            &drives,
-            &versions,
-        );
-        let drive_additions =
-            DriveAdditions::new(&catalog, &drives, &stakes, &approvals, &versions);
-        let losses = Losses::new(&catalog, &fleet, &stakes, &deletions, &approvals);
+        let losses =
+            Losses::new(&catalog, &links, &targets, &fleet, &versions, &stakes, &deletions);
+        let approvals = Approvals::new(&catalog, &write_offs, &stakes, &drives, &losses);
+        let drive_additions = DriveAdditions::new(&catalog, &drives, &losses, &versions);
         let removals = Removals::new(&catalog, &fleet, &registrar, &leftovers, &losses);
-        let deposits = Deposits::new(&catalog, &links);
         let waiting = Waiting::new(&catalog, &fleet, &registrar, &versions, &continuity, &deposits);
         let certificates = Certificates::new(
             &name,
@@ -359,16 +350,7 @@ impl Controller {
             &stakes,
             &leftovers,
         );
-        let votes = Votes::new(
-            &catalog,
-            &links,
-            &fleet,
-            &registrar,
-            &write_offs,
-            &stakes,
-            &approvals,
-            &losses,
-        );
+        let votes = Votes::new(&catalog, &links, &fleet, &registrar, &write_offs, &stakes, &losses);
         let leadership = Leadership::new(
             &name,
             &catalog,
@@ -432,7 +414,7 @@ impl Controller {
             &unheld,
             &reconciler,
             &doubts,
-            &Holdups::new(&catalog, &links, &fleet, &write_offs, &approvals, &votes),
+            &Holdups::new(&catalog, &links, &fleet, &write_offs, &losses, &approvals, &votes),
             &node_problems,
             &ZoneReport::new(&catalog, &fleet),
             &schedules,

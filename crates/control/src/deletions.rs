@@ -15,16 +15,15 @@ use std::future::{pending, ready};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_api::NodeMode;
 use baton_plan::ended::{Reach, has_ended};
 use baton_plan::witness::spare_witnesses;
 use baton_proto::admin::{Command, Deletion, Done, HeldCopy};
-use baton_proto::{Generation, Label, NodeId, Party, Record, ShardId, VolumeId};
+use baton_proto::{Generation, Label, Party, Record, ShardId, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 
-use crate::catalog::rows::{Node, Unconfirmed, Unfinished, Volume, VolumeName, Work};
+use crate::catalog::rows::{Unconfirmed, Unfinished, Volume, VolumeName, Work};
 use crate::catalog::{Catalog, Row};
 use crate::failure::{Failure, Result};
 use crate::members::{Fleet, Links, Targets};
@@ -196,26 +195,10 @@ impl Deletions {
         }
     }
 
-    /// Revocations and removals that have yet to be confirmed count too.
-    pub async fn would_end_without(&self, volume: &Volume, node: NodeId) -> bool {
-        let roster = self.fleet.roster();
-        let has_left = |it: &Node| it.mode == NodeMode::Removed || roster.is_revoked(it);
-        let is_out = |it| it == node || roster.nodes.get(&it).is_some_and(has_left);
-        self.keepers_if_ended_without(volume, is_out).await.is_some()
-    }
-
     async fn keepers_if_ended(&self, volume: &Volume) -> Option<Vec<ShardId>> {
         let roster = self.fleet.roster();
         // This controller may have yet to hear of a node that has just joined.
         let is_out = |node| roster.nodes.contains_key(&node) && roster.is_expelled(node);
-        self.keepers_if_ended_without(volume, is_out).await
-    }
-
-    async fn keepers_if_ended_without(
-        &self,
-        volume: &Volume,
-        is_out: impl Fn(NodeId) -> bool,
-    ) -> Option<Vec<ShardId>> {
         let mut shards = volume.leaving.clone();
         shards.extend(volume.placement.shards);
         shards.retain(|it| !is_out(it.node));

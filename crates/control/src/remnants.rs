@@ -2,19 +2,23 @@
 //!
 //! A remnant's pins need no release. The catalog has each before the remnant does, so the audit ends
 //! any that it finds on a remnant and then not in the catalog.
+//!
+//! A remnant may be the only trace of its volume. So the record of who has one is deposited on the
+//! nodes, where a rebuild of the catalog finds it though that node is away.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use baton_plan::salvage::rank;
 use baton_proto::admin::{Command, Done};
 use baton_proto::{
-    CopyId, Grant, Party, Pin, Reader, Record, Remnant, ShardId, SnapshotId, Stamp, VolumeCopy,
-    VolumeId,
+    CopyId, Grant, NodeId, Party, Pin, Reader, Record, Remnant, ShardId, SnapshotId, Stamp,
+    VolumeCopy, VolumeId,
 };
 use futures_util::future::{join_all, try_join_all};
 
-use crate::catalog::rows::{Hold, Node, Pinned, RemnantOn, Volume, VolumeName};
+use crate::backups::deposits::{Deposits, collect, rows_in};
+use crate::catalog::rows::{Deposited, Hold, Node, Pinned, RemnantOn, Volume, VolumeName};
 use crate::catalog::{Catalog, Row};
 use crate::failure::{Failure, Result};
 use crate::members::{Fleet, Links};
@@ -25,6 +29,7 @@ part! {
         catalog: Catalog,
         links: Arc<Links>,
         fleet: Arc<Fleet>,
+        deposits: Arc<Deposits>,
     }
 }
 
@@ -148,6 +153,30 @@ impl Remnants {
         Ok(())
     }
 
+    /// The keys of the records that are deposited.
+    pub async fn deposited(&self) -> Result<BTreeSet<String>> {
+        let slots = self.catalog.all::<Deposited>("").await?;
+        let rows = slots.iter().flat_map(|it| rows_in::<RemnantOn>(&it.deposit));
+        rows.map(|row| Ok(row?.key())).collect()
+    }
+
+    /// Makes the deposits agree with the catalog, and keeps `deposited` up to date.
+    pub async fn deposit(&self, deposited: &mut BTreeSet<String>) -> Result<()> {
+        let rows = self.catalog.all::<RemnantOn>("").await?;
+        for key in &BTreeSet::from_iter(rows.iter().map(Row::key)) ^ deposited {
+            let mut transaction = self.catalog.transaction();
+            let row = transaction.get::<RemnantOn>(&key).await?;
+            match self.deposits.commit(transaction, &key, row.as_ref()).await {
+                // Too few nodes are up. The others are sent it when they return.
+                Err(Failure::Unconfirmed) => {}
+                committed => committed?,
+            }
+            deposited.remove(&key);
+            deposited.extend(row.map(|_| key));
+        }
+        Ok(())
+    }
+
     /// A rebuild of the catalog may have given a clone's pin another number, or have yet to bring back a
     /// salvaged volume that only its pin tells of.
     pub async fn is_wanted(&self, volume: VolumeId, pin: &Pin) -> Result<bool> {
@@ -190,4 +219,17 @@ impl Remnants {
     fn node(&self, shard: ShardId) -> String {
         format!("node {}", self.fleet.roster().node_name(shard))
     }
+}
+
+/// For a rebuild of the catalog: the records that these nodes have, or that the old catalog has.
+pub async fn recorded(
+    catalog: &Catalog,
+    links: &Links,
+    nodes: &BTreeSet<NodeId>,
+) -> Result<Vec<RemnantOn>> {
+    let mut rows = catalog.all::<RemnantOn>("").await?;
+    for deposit in collect(links, nodes).await?.0.values() {
+        rows.extend(rows_in(deposit).collect::<Result<Vec<RemnantOn>, _>>()?);
+    }
+    Ok(BTreeMap::from_iter(rows.into_iter().map(|it| (it.key(), it))).into_values().collect())
 }

@@ -4,14 +4,17 @@
 //! without it. The others are asked after the request was made, and only on nodes whose drives all work.
 //! So of nodes that want to give up copies at once, none passes for another's stand-in, and the last one
 //! with the data keeps it.
+//!
+//! A vote may go if the members that are left can still make a quorum: [`Others::keep_a_quorum`].
 
 use std::collections::BTreeSet;
 
-use baton_proto::admin::{Command, HeldReplica};
+use baton_proto::admin::{Command, HeldReplica, LoggedCopy};
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::Want;
 use baton_proto::{
-    Index, NodeId, Origin, ReplicaId, ShardId, Stamp, State, Version, VolumeCopy, VolumeId,
+    Index, Member, NodeId, Origin, ReplicaId, ShardId, Stamp, State, Version, VolumeCopy, VolumeId,
+    may_regain_quorum,
 };
 
 use crate::salvage::Found;
@@ -80,6 +83,12 @@ pub enum Wait {
     /// It is one of only two voters. Its loss would stop the volume until an operator expelled it, and
     /// its node may yet start with all of its drives.
     Vote,
+    /// The members that are left could make no quorum, so only a salvage would go on from them.
+    Quorum,
+    /// It is a remnant, for which no other copy stands in.
+    Remnant,
+    /// The others are still being read, in case they have rotted.
+    Unread,
 }
 
 pub fn may_release(copy: AtStake, others: &Others) -> Result<(), Wait> {
@@ -157,10 +166,38 @@ impl Others {
         source.map(|(volume, placement)| (volume, placement.shards.into()))
     }
 
-    /// Members that run on two nodes can go on, if need be once one has inherited a vote.
-    pub fn can_go_on(&self) -> bool {
-        let members = self.found().iter().filter(|it| it.1.is_member);
-        BTreeSet::from_iter(members.map(|it| it.0.node)).len() >= REPLICAS - 1
+    /// Whether the volume has three voters, and those on other nodes all run. Then
+    /// [`keep_a_quorum`](Self::keep_a_quorum) holds, and no log need be fetched for it.
+    pub fn have_all_voters_but(&self, node: NodeId) -> bool {
+        let found = self.found();
+        let is_settled =
+            |it: &VolumeCopy| it.detail.0.as_ref().is_some_and(|it| it.voters_as_of == 0);
+        let runs = |id: &ReplicaId| members(found).any(|it| it.id == *id);
+        members(found).all(is_settled)
+            && latest(found).is_some_and(|latest| {
+                let partners = partners(node, latest, found).unwrap_or_default();
+                latest.voters.len() == REPLICAS
+                    && partners.len() >= REPLICAS - 1
+                    && partners.iter().all(runs)
+            })
+    }
+
+    /// The member that has applied most, and so knows best who votes.
+    pub fn latest_member(&self) -> Option<(ShardId, ReplicaId)> {
+        let latest = latest(self.found())?;
+        self.found().iter().find(|(_, it)| it == latest).map(|(shard, it)| (*shard, it.id))
+    }
+
+    /// Whether these members, and those that `may_return`, could commit an entry. A learner or a demoted
+    /// member counts only if it could inherit a vote. `log` is the latest member's. A change of members
+    /// at its end may be committed or not, so both sides must do.
+    pub fn keep_a_quorum(&self, log: &LoggedCopy, may_return: impl Fn(&Member) -> bool) -> bool {
+        let is_left = |member: &Member| {
+            members(self.found()).any(|it| it.id == member.id) || may_return(member)
+        };
+        [&log.applied_members, &log.state.members]
+            .into_iter()
+            .all(|members| may_regain_quorum(members, &log.state.placement, is_left))
     }
 
     pub fn add_served(&mut self, state: &State) {

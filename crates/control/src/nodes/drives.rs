@@ -61,12 +61,6 @@ impl Drives {
         Ok(drives)
     }
 
-    /// As of now, by the node's own word.
-    pub async fn do_all_work(&self, node: &Node) -> bool {
-        let drives = self.list_drives(node).await;
-        drives.is_ok_and(|drives| drives.iter().all(|it| it.state != api::DriveState::Failing))
-    }
-
     async fn list_drives(&self, node: &Node) -> Result<Vec<api::Drive>> {
         self.command_drives(&node.name, first_shard(node), DriveCommand::List, "").await
     }
@@ -91,6 +85,15 @@ impl Drives {
             Some(Err(error)) => Err(Failure::Command(format!("node {name}"), error)),
             Some(Ok(_)) | None => Err(Failure::Silent(format!("node {name}"))),
         }
+    }
+}
+
+/// As of now, by the node's own word.
+pub async fn do_all_work(links: &Links, node: NodeId) -> bool {
+    let (party, list) = (Party::Shard(ShardId { node, index: 0 }), DriveCommand::List);
+    match links.command_if_alive(party, Command::Drive(list)).await {
+        Some(Ok(Done::Drives(drives))) => drives.iter().all(|it| it.state != DriveState::Failing),
+        _ => false,
     }
 }
 

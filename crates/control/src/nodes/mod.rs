@@ -5,6 +5,7 @@ pub mod catch_up;
 pub mod domains;
 pub mod doubts;
 pub mod drives;
+pub mod judge;
 pub mod link_tests;
 pub mod losses;
 pub mod modes;

@@ -1,121 +1,99 @@
-//! Whether a rebuild of the catalog may give up the nodes that it is to expel.
+//! What a rebuild of the catalog would lose with the nodes that it can't hear, by its survey.
+//! The [`Judge`] decides, as it does while there is a catalog.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_plan::rebuild::{Contents, Obstacle, Standing};
-use baton_plan::release::{AtStake, Evidence, Others, is_replaceable};
-use baton_proto::admin::Done;
-use baton_proto::{NodeId, Party, ShardId, Version, VolumeId};
-use tokio::time::{Instant, sleep};
+use baton_plan::rebuild::{Attendance, Contents, Obstacle, Standing};
+use baton_plan::release::Evidence;
+use baton_proto::{DiskId, NodeId, ShardId, State, Version, VolumeId};
+use futures_util::future::try_join_all;
 
-use super::survey::{ask, in_turn};
+use crate::catalog::rows::RemnantOn;
+use crate::failure::Result;
 use crate::members::{Fleet, Links};
-use crate::nodes::losses::{READING_POLL, Survivors};
+use crate::nodes::judge::{Judge, Loss, Records};
+use crate::nodes::stakes::Stake;
 
-/// How long one try waits for copies to be read through. The reading goes on without it. A volume
-/// that has no target begins only after three seconds.
+/// How long one try waits for copies to be read through. A volume that has no target begins only after
+/// three seconds.
 const READING_WAIT: Duration = Duration::from_secs(5);
 
-pub struct Expulsion<'a> {
-    links: &'a Links,
-    contents: &'a Contents,
-    survivors: BTreeMap<NodeId, Survivors<'a>>,
+pub struct Survey<'a> {
+    pub attendance: &'a Attendance,
+    pub contents: &'a Contents,
+    /// By the deposits, and by what is left of the catalog.
+    pub remnants: &'a [RemnantOn],
 }
 
-/// What becomes of a volume without one node.
-#[derive(Clone, Copy, PartialEq)]
-enum Verdict {
-    Whole,
-    Unread,
-    AtRisk,
-}
-
-impl<'a> Expulsion<'a> {
-    pub fn new(
-        links: &'a Links,
-        fleet: &'a Fleet,
-        contents: &'a Contents,
+impl Survey<'_> {
+    /// `None` if the cluster can do without all of these nodes.
+    pub async fn obstacle_to_expelling(
+        &self,
+        links: &Links,
+        fleet: &Fleet,
         nodes: &BTreeSet<NodeId>,
-    ) -> Self {
-        let survivors = nodes.iter().map(|&it| (it, Survivors::of(fleet, it))).collect();
-        Self { links, contents, survivors }
+        version: Version,
+    ) -> Result<Option<Obstacle>> {
+        let judge = async |&node: &NodeId| {
+            let judge = Judge::new(links, fleet, self, node, Loss::Node);
+            judge.surely(Evidence::best(version, node.0), READING_WAIT).await
+        };
+        let mut found = try_join_all(Vec::from_iter(nodes.iter().map(judge))).await?;
+        found.retain(|it| !it.is_empty());
+        Ok(match found.iter().map(|it| it.only_unread()).sum() {
+            Some(0) => None,
+            Some(unread) => Some(Obstacle::Unread(nodes.clone(), unread)),
+            None => Some(Obstacle::LastCopies(nodes.clone())),
+        })
     }
 
-    /// `None` if each volume that has a member on one of the nodes can get all of its data elsewhere.
-    pub async fn obstacle(&self, version: Version) -> Option<Obstacle> {
-        // Nothing is read for an expulsion that is refused in any case.
-        if let Some(obstacle) = self.obstacle_by(|_| Evidence::Known).await {
-            return Some(obstacle);
-        }
-        let deadline = Instant::now() + READING_WAIT;
-        loop {
-            match self.obstacle_by(|node| Evidence::best(version, node.0)).await {
-                Some(Obstacle::Unread(..)) if Instant::now() < deadline => {
-                    sleep(READING_POLL).await
-                }
-                obstacle => return obstacle,
-            }
-        }
+    /// A node that waits for a write-off can't show its remnants, so the catalog would lack their snapshots.
+    pub fn hidden_remnants(&self) -> Option<Obstacle> {
+        let mut keepers = self.attendance.silent();
+        keepers.retain(|&node| !self.remnants_on(node).is_empty());
+        (!keepers.is_empty()).then_some(Obstacle::Unreadable(keepers))
     }
 
-    async fn obstacle_by(&self, evidence: impl Fn(NodeId) -> Evidence) -> Option<Obstacle> {
-        let (nodes, mut checks) = (BTreeSet::from_iter(self.survivors.keys().copied()), Vec::new());
-        let founded =
-            self.contents.volumes.iter().filter(|it| it.1.standing != Standing::Unfounded);
-        for (&id, _) in founded {
-            let holders = self.shards_of(id).into_iter().filter(|it| nodes.contains(&it.node));
-            checks.extend(holders.map(|it| self.judge(id, it.node, evidence(it.node))));
-        }
-        let verdicts = in_turn(checks).await;
-        match verdicts.iter().filter(|it| **it == Verdict::Unread).count() {
-            _ if verdicts.contains(&Verdict::AtRisk) => Some(Obstacle::LastCopies(nodes)),
-            0 => None,
-            unread => Some(Obstacle::Unread(nodes, unread)),
-        }
+    fn remnants_on(&self, node: NodeId) -> BTreeSet<VolumeId> {
+        let recorded = self.remnants.iter().filter(|it| it.node == node).map(|it| it.id);
+        let mut all = self.contents.sources_on(node);
+        all.extend(recorded.filter(|id| !self.contents.deleted.contains_key(id)));
+        all
     }
 
-    async fn judge(&self, id: VolumeId, node: NodeId, evidence: Evidence) -> Verdict {
-        let mut others = self.others(id, Evidence::Known).await;
-        if self.contents.volumes[&id].standing == Standing::Ended
-            || self.survivors[&node].may_hide_rot(id, &others).await
-        {
-            return Verdict::AtRisk;
-        }
-        let copy = AtStake::new(node, id, None, None);
-        // A volume's last voter has read its copy by itself.
-        if evidence != Evidence::Known && !others.has_heir_for(node) {
-            others = self.others(id, evidence).await;
-            if !others.are_read_enough(copy) {
-                return Verdict::Unread;
-            }
-        }
-        if is_replaceable(copy, &others).is_ok() { Verdict::Whole } else { Verdict::AtRisk }
-    }
-
-    /// The volume's copies on the nodes that stay.
-    async fn others(&self, id: VolumeId, evidence: Evidence) -> Others {
-        let (mut others, mut next) = (Others::default(), Some((id, BTreeSet::new())));
-        while let Some((volume, mut shards)) = next {
-            shards.extend(self.shards_of(volume));
-            let mut found = Vec::new();
-            for shard in shards.into_iter().filter(|it| !self.survivors.contains_key(&it.node)) {
-                let answer = ask(self.links, Party::Shard(shard), evidence.question(volume)).await;
-                if let Some(Done::Copies(copies)) = answer {
-                    found.extend(copies.into_iter().map(|copy| (shard, copy)));
-                }
-            }
-            next = others.add(found);
-        }
-        let volume = &self.contents.volumes[&id];
-        if volume.standing == Standing::Served {
-            others.add_served(&volume.state);
-        }
-        others
-    }
-
-    fn shards_of(&self, id: VolumeId) -> BTreeSet<ShardId> {
+    fn shards(&self, id: VolumeId) -> BTreeSet<ShardId> {
         let volume = self.contents.volumes.get(&id).into_iter();
         volume.flat_map(|it| it.leaving.iter().copied().chain(it.state.placement.shards)).collect()
+    }
+}
+
+impl Records for Survey<'_> {
+    fn shards_in_use(&self) -> BTreeMap<ShardId, DiskId> {
+        self.attendance.expected().clone()
+    }
+
+    async fn stakes(&self, node: NodeId) -> Result<Vec<Stake>> {
+        let volumes = self.contents.volumes.iter();
+        let all =
+            volumes.map(|(&id, it)| Stake { id, name: it.name.clone(), shards: self.shards(id) });
+        Ok(all.filter(|stake| stake.shards.iter().any(|it| it.node == node)).collect())
+    }
+
+    async fn remnants(&self, node: NodeId) -> Result<BTreeSet<VolumeId>> {
+        Ok(self.remnants_on(node))
+    }
+
+    async fn shards_of(&self, volume: VolumeId) -> BTreeSet<ShardId> {
+        self.shards(volume)
+    }
+
+    async fn served(&self, volume: VolumeId) -> Option<State> {
+        let volume = &self.contents.volumes[&volume];
+        (volume.standing == Standing::Served).then(|| volume.state.clone())
+    }
+
+    async fn has_data(&self, volume: VolumeId) -> Result<bool> {
+        Ok(self.contents.volumes[&volume].standing != Standing::Unfounded)
     }
 }

@@ -159,6 +159,7 @@ impl Parts {
         surveyed.mustered.promise(&self.links).await?;
         let creators = crate::backups::guard::creators(&backups.standbys, &surveyed.contents);
         backups.write(&mut rewrite).await?;
+        rewrite.put(&surveyed.remnants).await?;
         rows::write(&mut rewrite, links, targets, &surveyed, creators, &report).await?;
         rewrite.finish(surveyed.contents.era).await?;
         tracing::warn!(?report, "the catalog has been rebuilt");

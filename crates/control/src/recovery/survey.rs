@@ -14,9 +14,9 @@ use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::expulsion::Expulsion;
+use super::expulsion;
 use crate::catalog::Catalog;
-use crate::catalog::rows::{Era, Volume, VolumeName, is_nameless};
+use crate::catalog::rows::{Era, RemnantOn, Volume, VolumeName, is_nameless};
 use crate::failure::{Failure, Result};
 use crate::members::{Fleet, Links, Machine, Mustered, Targets, WriteOffs, muster};
 
@@ -33,6 +33,8 @@ pub struct Surveyed {
     pub silent: BTreeSet<NodeId>,
     /// The sizes that the old catalog's volumes were growing to, in bytes.
     pub growing: BTreeMap<VolumeId, u64>,
+    /// As they were recorded. Some may have been discarded since.
+    pub remnants: Vec<RemnantOn>,
     obstacle: Option<Obstacle>,
     silent_hosts: BTreeSet<String>,
 }
@@ -98,9 +100,13 @@ impl Surveyed {
         let survey = survey.into_inner();
         let contents = survey.conclude(eras.into_iter().fold(old_era, Ord::max));
         let expelled = BTreeSet::from_iter(options.expel.iter().map(|name| NodeId::named(name)));
-        let obstacle = match obstacle {
+        let remnants =
+            crate::remnants::recorded(catalog, links, &(&roster.nodes() - absent)).await?;
+        let attendance = survey.attendance();
+        let found = expulsion::Survey { attendance, contents: &contents, remnants: &remnants };
+        let obstacle = match obstacle.or_else(|| found.hidden_remnants()) {
             None if !options.accept_data_loss => {
-                Expulsion::new(links, fleet, &contents, &expelled).obstacle(version.get()).await
+                found.obstacle_to_expelling(links, fleet, &expelled, version.get()).await?
             }
             obstacle => obstacle,
         };
@@ -111,7 +117,7 @@ impl Surveyed {
         let obstacle = check(obstacle.or(blind_spot.map(Obstacle::LastRosters)))?;
         let (silent, mut silent_hosts) = (survey.attendance().silent(), contents.hosts());
         silent_hosts.retain(|name| !heard.contains(&HostId::named(name)));
-        Ok(Self { mustered, contents, silent, growing, obstacle, silent_hosts })
+        Ok(Self { mustered, contents, silent, growing, remnants, obstacle, silent_hosts })
     }
 
     pub fn report(&self, expel: &[String]) -> api::Rebuild {
@@ -238,12 +244,12 @@ async fn ask_target(targets: &Targets, id: VolumeId, shards: Vec<ShardId>, surve
     }
 }
 
-pub(super) async fn ask(links: &Links, member: Party, command: Command) -> Option<Done> {
+async fn ask(links: &Links, member: Party, command: Command) -> Option<Done> {
     timeout(ANSWER_TIMEOUT, links.command(member, command)).await.ok()??.ok()
 }
 
 /// The results, in order.
-pub(super) async fn in_turn<F: Future>(questions: Vec<F>) -> Vec<F::Output> {
+async fn in_turn<F: Future>(questions: Vec<F>) -> Vec<F::Output> {
     let numbered: Vec<_> = questions.into_iter().enumerate().map(numbered).collect();
     let answers = stream::iter(numbered).buffer_unordered(ASKED_AT_ONCE);
     answers.collect::<BTreeMap<_, _>>().await.into_values().collect()

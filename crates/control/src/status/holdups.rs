@@ -10,6 +10,8 @@ use futures_util::future::join_all;
 
 use crate::catalog::Catalog;
 use crate::members::{Fleet, Links, Tally, Wanted, WriteOffs};
+use crate::nodes::judge::{Loss, Obstacles};
+use crate::nodes::losses::Losses;
 use crate::part::part;
 use crate::problems::{critical, list, named, or_else, warning};
 use crate::upkeep::votes::Votes;
@@ -21,6 +23,7 @@ part! {
         links: Arc<Links>,
         fleet: Arc<Fleet>,
         write_offs: Arc<WriteOffs>,
+        losses: Arc<Losses>,
         approvals: Arc<Approvals>,
         votes: Arc<Votes>,
     }
@@ -96,12 +99,11 @@ impl Holdups {
     }
 
     async fn of_write_off(&self, wanted: Wanted) -> Problem {
-        let obstacles = self.approvals.obstacles(&wanted, baton_proto::limits::SILENCE);
-        let waits = or_else(async { obstacles.await.ok() }, || None).await;
-        let roster = self.fleet.roster();
-        let (name, what) = (roster.node_name(wanted.from), &wanted.write_off.what);
-        if waits.as_ref().is_some_and(Vec::is_empty)
-            && let Some(node) = roster.nodes.get(&wanted.from.node)
+        let node = wanted.from.node;
+        let judge = self.losses.judge(node, Loss::Drives(&wanted.write_off));
+        let obstacles = or_else(async { judge.known().await.ok() }, || None).await;
+        let (name, what) = (self.fleet.roster().node_name(wanted.from), &wanted.write_off.what);
+        if obstacles.as_ref().is_some_and(Obstacles::is_empty)
             && !or_else(async { self.approvals.needs_operator(node).await != Ok(false) }, || true)
                 .await
         {
@@ -117,15 +119,16 @@ impl Holdups {
         let reasons = [
             (&[Wait::Unknown, Wait::Writes][..], "writes to"),
             (&[Wait::Blocks], "blocks of"),
-            (&[Wait::Vote], "a vote that is needed by"),
+            (&[Wait::Remnant], "what a salvage has kept of"),
+            (&[Wait::Vote, Wait::Quorum], "a vote that is needed by"),
         ];
-        let at_stake = reasons.into_iter().filter_map(|(kinds, what)| {
-            let waits = waits.iter().flatten().filter(|(wait, _)| kinds.contains(wait));
-            let names = Vec::from_iter(waits.map(|(_, name)| name.clone()));
-            (!names.is_empty()).then(|| format!("{what} {}", list(&names)))
-        });
+        let (obstacles, mut at_stake) = (obstacles.unwrap_or_default(), Vec::new());
+        for (kinds, what) in reasons {
+            let names = named(&self.catalog, &obstacles.of(kinds).into()).await.first;
+            at_stake.extend((!names.is_empty()).then(|| format!("{what} {}", list(&names))));
+        }
         let at_stake =
-            at_stake.reduce(|a, b| format!("{a}, and of {b}")).unwrap_or("something".into());
+            if at_stake.is_empty() { "something".into() } else { at_stake.join(", and of ") };
         warning(
             format!(
                 "node {name} waits to write off {what}, which may hold the last copy of {at_stake}"

@@ -1,6 +1,6 @@
 //! Slow rounds that compare what members hold with the catalog, and clear away what is over.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -53,7 +53,7 @@ part! {
 
 impl Auditor {
     pub async fn run(&self) {
-        let mut audited = HashMap::new();
+        let (mut audited, mut deposited) = (HashMap::new(), None);
         // Whatever fails in one round is found again in a later one.
         for round in 0_u64.. {
             sleep(ROUND_INTERVAL).await;
@@ -61,6 +61,7 @@ impl Auditor {
             drop(timeout(AUDIT_TIMEOUT, self.audit_troubled_replicas()).await);
             drop(timeout(AUDIT_TIMEOUT, self.audit_remnants()).await);
             drop(timeout(AUDIT_TIMEOUT, self.remnants.forget_discarded()).await);
+            drop(timeout(AUDIT_TIMEOUT, self.deposit_remnants(&mut deposited)).await);
             let mut hosts: Vec<_> = self.fleet.roster().hosts.keys().copied().collect();
             hosts.retain(|host| host.0 % HOST_ROUNDS == round % HOST_ROUNDS);
             join_all(hosts.into_iter().map(|host| timeout(AUDIT_TIMEOUT, self.audit_host(host))))
@@ -124,6 +125,17 @@ impl Auditor {
             Ok(())
         };
         join_all(chosen.into_iter().map(audit).collect::<Vec<_>>()).await;
+    }
+
+    /// The deposits are read again only after a failure, since they may be large.
+    async fn deposit_remnants(&self, known: &mut Option<BTreeSet<String>>) -> Result<()> {
+        let mut deposited = match known.take() {
+            Some(deposited) => deposited,
+            None => self.remnants.deposited().await?,
+        };
+        self.remnants.deposit(&mut deposited).await?;
+        *known = Some(deposited);
+        Ok(())
     }
 
     async fn audit_host(&self, host: HostId) -> Result<()> {

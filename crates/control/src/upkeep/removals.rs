@@ -82,7 +82,8 @@ impl Removals {
         let (up, down): (Vec<_>, Vec<_>) =
             node.running_shards().partition(|&shard| self.fleet.is_up(shard));
         if !down.is_empty() {
-            names.extend(self.losses.without(node).await?.first.into_iter().take(NEEDED_BY_MAX));
+            let at_risk = self.losses.without(node, BTreeSet::new()).await?;
+            names.extend(at_risk.first.into_iter().take(NEEDED_BY_MAX));
         }
         for shard in up {
             let held = match (self.leftovers.list(shard).await, self.fleet.sighting(shard)) {

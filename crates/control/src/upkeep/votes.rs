@@ -7,9 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use baton_api as api;
-use baton_plan::release::Evidence;
 use baton_proto::admin::{AwaitedVoter, Command};
-use baton_proto::limits::{REPLICAS, REPORT_INTERVAL, SILENCE};
+use baton_proto::limits::{REPLICAS, REPORT_INTERVAL};
 use baton_proto::{NodeId, Party, ShardId, VolumeId};
 use futures_util::future::join_all;
 use tokio::time::sleep;
@@ -17,12 +16,12 @@ use tokio::time::sleep;
 use crate::catalog::Catalog;
 use crate::catalog::rows::Node;
 use crate::failure::{Failure, Result, known};
-use crate::members::{Fleet, Links, Registrar, Sighting, WriteOffs};
-use crate::nodes::losses::{Awaited, Losses};
+use crate::members::{Fleet, Links, Registrar, Sighting, Wanted, WriteOffs};
+use crate::nodes::judge::{Awaited, Loss};
+use crate::nodes::losses::{Losses, READING_WAIT};
 use crate::nodes::stakes::{Stake, Stakes};
 use crate::part::part;
 use crate::problems::named;
-use crate::upkeep::write_offs::Approvals;
 
 part! {
     pub struct Votes {
@@ -32,7 +31,6 @@ part! {
         registrar: Arc<Registrar>,
         write_offs: Arc<WriteOffs>,
         stakes: Arc<Stakes>,
-        approvals: Arc<Approvals>,
         losses: Arc<Losses>,
     }
 }
@@ -60,7 +58,7 @@ impl Votes {
     /// survivor and its heir have saved it. A rebuild of the catalog takes in every node's roster, so
     /// it could forget this one only by giving up both of the volume's voters.
     async fn tell_ahead_of_a_majority(&self, node: &Node) -> Result<()> {
-        let waiting = self.losses.awaited(node).waiting;
+        let waiting = Awaited::of(&self.fleet, node.id()).waiting;
         if waiting.is_empty() {
             return Ok(());
         }
@@ -93,11 +91,11 @@ impl Votes {
     pub async fn plan_expulsion(&self, name: &str) -> Result<api::ExpulsionPlan> {
         let roster = self.fleet.roster();
         let node = known(roster.nodes.get(&NodeId::named(name)), "node", name)?;
-        let Awaited { waiting, at_risk } = self.losses.awaited(node);
+        let Awaited { waiting, at_risk } = Awaited::of(&self.fleet, node.id());
         let is_running = self.links.nodes().contains_key(&node.id());
         let at_risk = match is_running {
             true => self.with_lost_drives(node, &waiting, at_risk).await?,
-            false => self.losses.without(node).await?,
+            false => self.losses.without(node, BTreeSet::new()).await?,
         };
         Ok(api::ExpulsionPlan { waiting: waiting.len() as u64, is_running, at_risk })
     }
@@ -115,24 +113,16 @@ impl Votes {
             at_risk.extend(reports.service(BTreeSet::new()).unavailable.listed() - waiting);
             at_risk.extend(reports.by_targets(|it| &it.unreadable).listed());
         }
-        let wanted = self.write_offs.of(node.id());
-        if wanted.is_some() {
-            at_risk.extend(self.stakes.remnants_on(node).await?);
-        }
-        let mut at_risk = named(&self.catalog, &at_risk.into()).await;
-        if let Some(wanted) = wanted.filter(|_| at_risk.count == 0) {
-            let obstacles = |it| self.approvals.obstacles_beside(&wanted, waiting, it, SILENCE);
-            let mut found = obstacles(Evidence::Known).await?;
+        if let Some(Wanted { write_off, .. }) = self.write_offs.of(node.id()) {
+            let judge = self.losses.judge(node.id(), Loss::DrivesAndVotes(&write_off));
             // The expulsion approves that write-off. A volume that is still being read is at risk.
-            if found.is_empty() && !waiting.is_empty() {
-                let evidence = self.approvals.evidence_for(wanted.write_off.id);
-                self.losses.await_reading(node, evidence, waiting).await?;
-                found = obstacles(evidence).await?;
-            }
-            at_risk.first.extend(found.into_iter().map(|(_, name)| name));
-            at_risk.count = at_risk.first.len() as u64;
+            let obstacles = match at_risk.is_empty() && !waiting.is_empty() {
+                true => judge.surely(self.losses.evidence_for(write_off.id), READING_WAIT).await?,
+                false => judge.known().await?,
+            };
+            at_risk.extend(obstacles.volumes());
         }
-        Ok(at_risk)
+        Ok(named(&self.catalog, &at_risk.into()).await)
     }
 
     /// Gives up the voters that a running node has lost, and that volumes now wait for.

@@ -33,6 +33,10 @@ impl Attendance {
         Self { expected, with_lost_disks, disks: BTreeMap::new(), finished: BTreeSet::new() }
     }
 
+    pub fn expected(&self) -> &BTreeMap<ShardId, DiskId> {
+        &self.expected
+    }
+
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.expected.keys().copied()
     }

@@ -281,6 +281,18 @@ impl Survey {
 }
 
 impl Contents {
+    /// The volumes of which the node may have a remnant, since another was made from one there. A log
+    /// does not say whether that has been discarded since.
+    pub fn sources_on(&self, node: NodeId) -> BTreeSet<VolumeId> {
+        let sources = self.volumes.values().flat_map(|Volume { state, .. }| {
+            let salvaged = state.labels.volume.lineage.0.source.map(|it| (it.volume, it.shard));
+            let origin = state.snapshots.origin().and_then(|it| it.source.as_ref());
+            salvaged.into_iter().chain(origin.and_then(|(id, on)| Some((*id, on.remnant()?))))
+        });
+        let kept = sources.filter(|(id, on)| on.node == node && !self.deleted.contains_key(id));
+        kept.map(|(id, _)| id).collect()
+    }
+
     /// Those that have, or are getting, an attachment or a snapshot's export.
     pub fn hosts(&self) -> BTreeSet<String> {
         let migrations = self.attachments.iter().filter_map(|it| it.migration.as_ref());

@@ -227,3 +227,39 @@ fn no_other_remnant_stands_in_for_the_one_that_a_clone_fills_from() {
     };
     assert_eq!([beside(4, 20), beside(5, 12)], [Ok(()), Err(Wait::Blocks)]);
 }
+
+/// L912. Member 1 is gone, and member 4 is a learner.
+#[test]
+fn a_learner_keeps_a_quorum_only_as_the_heir_of_one_of_two_voters() {
+    use baton_proto::MemberRole::{Demoted, Learner, Voter};
+    use baton_proto::{DiskId, MemberRole};
+
+    let state = State::new(1, [2, 3, 4].map(|it| (shard(it), RackId(it), DiskId(it))));
+    let members = |first: MemberRole| {
+        let member = |(id, role)| {
+            let (shard, rack, disk) = (shard(id), RackId(id), DiskId(id));
+            Member { id: ReplicaId(id), shard, rack, disk, role }
+        };
+        Vec::from([(1, first), (2, Voter), (3, Voter), (4, Learner)].map(member))
+    };
+    let running = |id| (shard(id), VolumeCopy { id: ReplicaId(id), ..sure(copy(1, 10)) });
+    let others = Others { lineage: vec![vec![running(2), running(4)]], served: None };
+    let keep_a_quorum = |applied, logged, away: u64| {
+        let mut state = state.clone();
+        state.members = members(logged);
+        let log = LoggedCopy {
+            volume: VOLUME,
+            id: ReplicaId(2),
+            is_member: true,
+            is_remnant: false,
+            state,
+            applied_members: members(applied),
+            unapplied_fact: None,
+        };
+        others.keep_a_quorum(&log, |it| it.id.0 == away)
+    };
+    assert!(!others.have_all_voters_but(NodeId(3)));
+    assert!(!keep_a_quorum(Voter, Voter, 0) && keep_a_quorum(Voter, Voter, 1));
+    assert!(keep_a_quorum(Demoted, Demoted, 0));
+    assert!(!keep_a_quorum(Voter, Demoted, 0), "the demotion may not be committed");
+}
