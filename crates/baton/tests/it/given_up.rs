@@ -11,6 +11,7 @@ use crate::drives::configure;
 use crate::half_done::{lose_catalog, rebuild, rebuild_with};
 use crate::harness::{GIB, MIB, TestCluster, noise, wait_until};
 use crate::salvaged_snapshots::wait_until_level;
+use crate::zones::edit_controller;
 
 const FLAG: &str = "--accept-data-loss";
 
@@ -113,4 +114,28 @@ fn a_rebuild_gives_up_no_remnant_unasked_with_a_node_or_a_drive() {
     rebuild(&cluster);
     cluster.baton("volume create back --from monday").ok();
     assert_eq!(visiting(api, "back", first_byte), 1);
+}
+
+/// L925.
+#[test]
+fn no_drive_is_written_off_unasked_at_a_version_that_cannot_read_the_other_copies() {
+    let shape = Shape { drives_per_node: 2, ..Shape::default() };
+    let cluster = TestCluster::adjusted(&shape, |cluster| {
+        edit_controller(cluster, |it| it["founded_at_version"] = 20.into());
+    });
+    let uri = &cluster.api.vm("vm", "h1", &["db"], GIB).exports["db"];
+    write(uri, 7);
+    cluster.api.wait_healthy("db");
+    kill(&cluster, &["n3"]);
+    let is_up = || cluster.api.get("nodes/n3").body["up"] == true;
+    wait_until("n3 was missed", || !is_up());
+    let drive = &cluster.process("n3").entry().drives[1];
+    fs::remove_dir_all(drive).and_then(|()| fs::create_dir(drive)).unwrap();
+    cluster.process("n3").start().unwrap();
+    wait_until("the status named the way on", || {
+        assert!(!is_up(), "the drive was written off");
+        cluster.baton("status").stdout.contains("which lets nodes read copies through")
+    });
+    cluster.baton("upgrade finalise").ok();
+    wait_until("the drive was written off", is_up);
 }

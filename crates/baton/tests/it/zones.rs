@@ -47,7 +47,7 @@ fn restart_in(cluster: &TestCluster, node: &str, zone: Option<String>) {
     cluster.revive(node);
 }
 
-fn edit_controller(cluster: &Cluster, edit: impl FnOnce(&mut toml::Table)) {
+pub fn edit_controller(cluster: &Cluster, edit: impl FnOnce(&mut toml::Table)) {
     let path = cluster.process("c1").entry().argv.pop().unwrap();
     let mut config = fs::read_to_string(&path).unwrap().parse().unwrap();
     edit(&mut config);

@@ -107,10 +107,20 @@ impl Holdups {
             && !or_else(async { self.approvals.needs_operator(node).await != Ok(false) }, || true)
                 .await
         {
+            let must_wait = async {
+                let roster = self.fleet.roster();
+                self.approvals.must_wait_for_upgrade(roster.nodes.get(&node)?).await.ok()
+            };
+            let next = match or_else(must_wait, || None).await {
+                Some(true) => {
+                    "Finalise the upgrade (`baton upgrade finalise`), which lets nodes read copies through. The write-off"
+                }
+                _ => "Nothing: that",
+            };
             return warning(
                 format!("node {name} waits to write off {what}"),
                 format!(
-                    "Nothing: that follows once the other copies of its volumes have been read, in case \
+                    "{next} follows once the other copies of its volumes have been read, in case \
                      they have rotted. `baton node drive write-off {name} --accept-data-loss` ends the \
                      wait, and loses any block that has rotted in both."
                 ),

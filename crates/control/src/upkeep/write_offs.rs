@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_plan::release::Evidence;
 use baton_proto::NodeId;
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use crate::catalog::Catalog;
-use crate::catalog::rows::Rebuilt;
+use crate::catalog::rows::{Node, Rebuilt};
 use crate::failure::Result;
 use crate::members::{Wanted, WriteOffs};
 use crate::nodes::drives::Drives;
@@ -54,6 +55,7 @@ impl Approvals {
         let evidence = self.losses.evidence_for(wanted.write_off.id);
         let judge = self.losses.judge(node.id(), Loss::Drives(&wanted.write_off));
         if self.needs_operator(node.id()).await?
+            || self.must_wait_for_upgrade(node).await?
             || !judge.with_patience(TARGET_TIME).surely(evidence, Duration::ZERO).await?.is_empty()
         {
             return Ok(());
@@ -61,6 +63,12 @@ impl Approvals {
         self.stakes.give_up(transaction).await?;
         tracing::warn!(node = node.name, what = wanted.write_off.what, "it is all whole elsewhere");
         self.drives.approve(&node.name, &wanted).await.map(drop)
+    }
+
+    /// Whether the node has volumes, and their other copies can't be read at the cluster's version.
+    pub async fn must_wait_for_upgrade(&self, node: &Node) -> Result<bool> {
+        Ok(self.losses.evidence_for(0) == Evidence::Known
+            && !self.stakes.of(node).await?.is_empty())
     }
 
     /// Whether the judge can't know of all that the node has. A rebuild of version 18 that went without
@@ -81,7 +89,7 @@ mod tests {
     use baton_proto::{Identity, Party, Role, ShardId, Version};
 
     use super::*;
-    use crate::catalog::rows::{Node, RosterVersion};
+    use crate::catalog::rows::RosterVersion;
     use crate::deletions::Deletions;
     use crate::failure::CONTENDED;
     use crate::members::{Fleet, Links, Registrar, Targets, Versions};
