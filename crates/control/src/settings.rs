@@ -36,6 +36,11 @@ impl SharedUpkeep {
         self.0.lock().clone()
     }
 
+    #[cfg(test)]
+    pub fn set(&self, upkeep: Upkeep) {
+        *self.0.lock() = upkeep;
+    }
+
     pub fn policy(&self) -> Policy {
         self.0.lock().policy()
     }

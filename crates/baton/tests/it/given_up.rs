@@ -139,3 +139,12 @@ fn no_drive_is_written_off_unasked_at_a_version_that_cannot_read_the_other_copie
     cluster.baton("upgrade finalise").ok();
     wait_until("the drive was written off", is_up);
 }
+
+/// W947.
+#[test]
+fn a_revoked_node_is_not_counted_among_the_three_that_a_removal_must_leave() {
+    let cluster = TestCluster::with(Shape { nodes: 4, racks: 2, ..Shape::default() });
+    cluster.baton("cert revoke node n4").ok();
+    create(&cluster.api, "db");
+    assert_eq!(cluster.api.post("nodes/n3/remove", json!({})).status, 409);
+}

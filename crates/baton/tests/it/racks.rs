@@ -258,3 +258,17 @@ fn rebuild_after_a_window(drain: fn(&Node) -> String) {
         nodes.len() == 3 && !nodes.contains(&name)
     });
 }
+
+/// W949.
+#[test]
+fn a_repeated_drain_of_a_node_or_a_rack_is_checked_again() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    api.vm("vm", "h1", &["disk"], GIB);
+    api.wait_healthy("disk");
+    cluster.baton("rack drain r1").ok();
+    kill(&cluster, &["n2"]);
+    wait_until("n2 was missed", || api.get("nodes/n2").body["up"] == false);
+    api.post("nodes/n1/drain", json!({ "window_s": 60 })).refused(409, "majority");
+    api.post("racks/r1/drain", json!({})).refused(409, "majority");
+}

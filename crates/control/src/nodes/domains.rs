@@ -2,17 +2,19 @@
 //!
 //! Both go a node at a time, since one call may be too short to ask all of a rack's volumes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Instant;
 
 use baton_api::{CanStop, Domain, NodeMode, Rack, RackDrain, StoppedWith};
-use baton_proto::Since;
+use baton_proto::{NodeId, Since};
+use parking_lot::Mutex;
 
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Node, RosterVersion};
-use crate::failure::{Failure, Result, check_name, known};
+use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::members::{Fleet, Registrar};
-use crate::nodes::modes::{NodeModes, check_window, window_end};
+use crate::nodes::modes::{NodeModes, RESUMED_WITHIN, check_window, window_end};
 use crate::nodes::views::NodeViews;
 use crate::part::part;
 
@@ -24,6 +26,17 @@ part! {
         node_views: Arc<NodeViews>,
         node_modes: Arc<NodeModes>,
     }
+    owns {
+        unfinished: Mutex<BTreeMap<BTreeSet<NodeId>, Progress>>,
+    }
+}
+
+/// How far the drain of these nodes has come, if one call was too short for all of them.
+struct Progress {
+    checked: BTreeSet<NodeId>,
+    at: Instant,
+    /// It counts only while nothing has failed.
+    unsettled_at: Instant,
 }
 
 impl DomainDrains {
@@ -55,33 +68,78 @@ impl DomainDrains {
     ) -> Result<Rack> {
         check_window(window_s)?;
         let mut nodes = self.nodes_in(kind, domain).await?;
-        // Windows are renewed last, since any commit makes an unfinished check start afresh.
         nodes.sort_by_key(|it| it.mode == NodeMode::Draining);
-        let together = nodes.iter().map(Node::id).collect();
         if let Some(node) = nodes.iter().find(|it| !it.is_staying()) {
             return Err(Failure::BeingRemoved(node.name.clone()));
         }
-        for Node { name, .. } in &nodes {
+        let together = nodes.iter().map(Node::id).collect();
+        let checked = self.check_and_drain(&nodes, &together, window_s).await;
+        if !matches!(checked, Err(Failure::TimedOut)) {
+            self.unfinished.lock().remove(&together);
+        }
+        checked?;
+        // Windows are renewed last, since any commit makes an unfinished check start afresh.
+        for Node { name, .. } in nodes.iter().filter(|it| it.mode == NodeMode::Draining) {
+            let mut transaction = self.catalog.transaction();
+            transaction.get::<RosterVersion>("").await?;
+            let node: Node = known(transaction.get(name).await?, "node", name)?;
+            if node.mode != NodeMode::Draining {
+                return Err(CONTENDED);
+            } else if window_s.is_some() {
+                transaction.put(&Node { window_ends_ms: window_end(window_s), ..node });
+                self.registrar.commit(transaction).await?;
+            }
+        }
+        self.show(kind, domain).await
+    }
+
+    /// A node that is drained already is checked too, since the caller may be about to stop it.
+    async fn check_and_drain(
+        &self,
+        nodes: &[Node],
+        together: &BTreeSet<NodeId>,
+        window_s: Option<u64>,
+    ) -> Result<()> {
+        for Node { name, .. } in nodes {
             let mut transaction = self.catalog.transaction();
             // No other drain may begin between the check and the commit.
             transaction.get::<RosterVersion>("").await?;
             let node: Node = known(transaction.get(name).await?, "node", name)?;
-            let roster = self.registrar.refresh().await?;
+            let (id, roster) = (node.id(), self.registrar.refresh().await?);
+            let is_checked = self.with_checked(together, |checked| checked.contains(&id));
             match node.mode {
-                NodeMode::Active => {
-                    self.node_modes.check_spare_with(&node, &together, &roster).await?
+                NodeMode::Draining if is_checked => continue,
+                NodeMode::Active | NodeMode::Draining => {
+                    self.node_modes.check_spare_with(&node, together, &roster).await?
                 }
-                NodeMode::Draining if window_s.is_none() => continue,
-                NodeMode::Draining => {}
                 NodeMode::Removing | NodeMode::Removed => {
                     return Err(Failure::BeingRemoved(node.name));
                 }
             }
-            let window_ends_ms = window_end(window_s);
-            transaction.put(&Node { mode: NodeMode::Draining, window_ends_ms, ..node });
-            self.registrar.commit(transaction).await?;
+            if node.mode == NodeMode::Active {
+                let window_ends_ms = window_end(window_s);
+                transaction.put(&Node { mode: NodeMode::Draining, window_ends_ms, ..node });
+                self.registrar.commit(transaction).await?;
+            }
+            self.with_checked(together, |checked| checked.insert(id));
         }
-        self.show(kind, domain).await
+        Ok(())
+    }
+
+    /// Those of the nodes that have passed in this call, or in its tries that timed out.
+    fn with_checked<T>(
+        &self,
+        together: &BTreeSet<NodeId>,
+        act: impl FnOnce(&mut BTreeSet<NodeId>) -> T,
+    ) -> T {
+        let (at, unsettled_at) = (Instant::now(), self.fleet.unsettled_at());
+        let mut unfinished = self.unfinished.lock();
+        unfinished
+            .retain(|_, it| it.unsettled_at == unsettled_at && it.at.elapsed() < RESUMED_WITHIN);
+        let new = || Progress { checked: BTreeSet::new(), at, unsettled_at };
+        let progress = unfinished.entry(together.clone()).or_insert_with(new);
+        progress.at = at;
+        act(&mut progress.checked)
     }
 
     /// It ends no removal.

@@ -34,7 +34,7 @@ const SETTLING_TIME: Duration = REPORT_INTERVAL.saturating_add(Duration::from_mi
 /// After this long, a check leaves the other volumes to the call's repeat.
 const ASKING_TIME: Duration = CALL_TIMEOUT.checked_div(2).unwrap();
 /// That repeat may come by way of two other controllers.
-const RESUMED_WITHIN: Duration = CALL_TIMEOUT.saturating_mul(2);
+pub const RESUMED_WITHIN: Duration = CALL_TIMEOUT.saturating_mul(2);
 /// Volumes have only two replicas for as long as a window lasts.
 const WINDOW_S_MAX: u64 = 24 * 3600;
 
@@ -158,7 +158,6 @@ impl NodeModes {
                 self.fleet.await_reports().await;
                 return self.node_views.get(name).await;
             }
-            (NodeMode::Draining, NodeMode::Draining) => {}
             (_, NodeMode::Draining) => self.check_spare(&node, &roster).await?,
             (_, NodeMode::Removing) => self.check_replaceable(&node, &roster).await?,
             _ => {}
@@ -382,12 +381,12 @@ impl NodeModes {
 
     /// Three nodes must be left, and as many racks or zones, up to three, unless the node is dead anyway.
     async fn check_replaceable(&self, node: &Node, roster: &Roster) -> Result<()> {
-        let stays = |other: &&Node| other.name != node.name && other.mode != NodeMode::Removing;
+        let stays = |other: &&Node| other.name != node.name && roster.is_staying(other);
         let others: Vec<_> = roster.nodes_in_use().filter(stays).collect();
-        let staying = || others.iter().filter(|other| roster.is_staying(other));
         let is_last_in = |level: Level| {
-            let left =
-                BTreeSet::from_iter(staying().filter_map(|it| level.domain(&it.zone.0, &it.rack)));
+            let left = BTreeSet::from_iter(
+                others.iter().filter_map(|it| level.domain(&it.zone.0, &it.rack)),
+            );
             let own = level.domain(&node.zone.0, &node.rack);
             left.len() < REPLICAS && own.is_some_and(|it| !left.contains(it))
         };

@@ -37,12 +37,13 @@ part! {
 impl PastMigrations {
     /// The leader's work. What fails is found again.
     pub async fn run(&self) {
-        let memory = Duration::from_secs(self.upkeep.get().migration_memory_s);
+        let in_force = || Duration::from_secs(self.upkeep.get().migration_memory_s);
         loop {
+            let memory = in_force();
             let due = self.due(memory, REMEMBERED_MAX).await.unwrap_or_default();
             let wait = if due.is_empty() { SEARCH_INTERVAL } else { MEMORY_MIN };
             sleep(wait.min(memory).max(ROUND_INTERVAL)).await;
-            for round in due.chunks(FORGOTTEN_PER_ROUND) {
+            for round in due.chunks(FORGOTTEN_PER_ROUND).take_while(|_| in_force() <= memory) {
                 let commits = round.chunks(FORGOTTEN_PER_COMMIT).map(|it| self.forget(it));
                 join_all(Vec::from_iter(commits)).await;
                 sleep(ROUND_INTERVAL).await;
@@ -99,6 +100,23 @@ mod tests {
         }
         transaction.commit().await.unwrap();
         PastMigrations::new(&SharedUpkeep::new(Default::default()), &catalog)
+    }
+
+    /// W947.
+    #[tokio::test]
+    async fn a_change_of_the_memory_takes_effect_without_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let past = record(folder.path()).await;
+        let remember = |migration_memory_s| {
+            past.upkeep.set(crate::config::Upkeep { migration_memory_s, ..Default::default() });
+        };
+        remember(1);
+        let mut run = std::pin::pin!(past.run());
+        assert!(futures_util::poll!(&mut run).is_pending());
+        remember(WEEK.as_secs());
+        // The first round would come within that time.
+        drop(tokio::time::timeout(3 * ROUND_INTERVAL, run).await);
+        assert_eq!(past.catalog.count::<Ended>("").await, Ok(MADE));
     }
 
     #[tokio::test]
