@@ -122,6 +122,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Rebuilding the catalog](catalog-rebuild.md): labels in the logs, and marks by which an old catalog is found out.
 - [Answering while down](answering-while-down.md): a node that waits for a write-off ends its volumes' doubts.
 - [Demotion](demotion.md): a replica that is away loses its vote, so that a reboot needs no operator.
+- [One judge](one-judge.md): every call that gives up a node or a drive asks the same three questions, with or without a catalog.
 - [Letting a copy go](letting-a-copy-go.md): one rule for write-offs, and a fresh start for a full replica.
 - [Whole rebuilds](whole-rebuilds.md): every node answers, and a deletion lives in its volume's log.
 - [Placement](placement.md): few neighbours for each shard, and counts before bytes.

@@ -1,8 +1,8 @@
-# L925: before finalising, a write-off reads no other copy
+# L925: a write-off at version 20 reads no other copy
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -10,16 +10,23 @@ A reviewer, by reading.
 
 ## How it showed
 
-Until an upgrade from 0.3.0 is finalised, a controller approves a drive's write-off with no reading of the other copies. If those have rotted unnoticed, the last good copy goes.
+At version 20, a controller approved the write-off of a missing drive at once. A block that had rotted on both other replicas would have gone with it.
 
 ## Cause
 
-The request for that reading exists only from version 21.
+The command that has a copy read through came with version 21. Below that, the approval went by what the stores had found so far.
 
-## Proposed fix
+## Fix
 
-Read the copies by ordinary fetches, as [W531](W531-an-overwrite-beside-a-full-node-that-is-behind.md)'s fix does, or wait for a person.
+At version 20 no write-off of a node with volumes is approved by itself. `status` names the two ways on: finalise, or approve it.
+Reading by fetches was not built, since a controller has no path for data, and a fetch reads only one snapshot's view.
 
-## Test
+An operator's revocation, expulsion or join at version 20 still reads no other copy.
 
-None. It needs rot on two nodes of a cluster at version 20.
+## What it cost
+
+At version 20, a node with a dead drive waits for an operator.
+
+## Tests
+
+`no_drive_is_written_off_unasked_at_a_version_that_cannot_read_the_other_copies`.

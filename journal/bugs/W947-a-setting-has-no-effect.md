@@ -1,8 +1,8 @@
-# W947: a setting has no effect, and an impossible removal is accepted
+# W947: a setting is ignored, and a removal counts a revoked node
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -10,18 +10,20 @@ An independent tester.
 
 ## How it showed
 
-`migration_memory_s` was raised through the API, and migrations were still forgotten at the old age. Of four nodes one was revoked, and the removal of another was accepted.
+`migration_memory_s` was raised through the API, and migrations were forgotten as before. Of four nodes one was revoked, and the removal of another was accepted.
 
 ## Cause
 
-The task that forgets migrations reads that setting only when it starts (`control/src/upkeep/past_migrations.rs`). A removal counts revoked nodes among those that remain (`control/src/nodes/modes.rs`).
+The leader read the setting once. The count of the nodes that stay left out only those being removed.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+The setting is read in each round, and again before anything is forgotten. Revoked nodes are not counted.
 
-Read the current setting each time. Leave revoked nodes out of the count.
+## What it cost
 
-## Test
+Nothing.
 
-The cases [`migration_memory_is_not_changed`](../../crates/baton/tests/cases/migration_memory_is_not_changed.sh) and [`removal_counts_a_revoked_node`](../../crates/baton/tests/cases/removal_counts_a_revoked_node.sh) are expected to fail.
+## Tests
+
+`a_change_of_the_memory_takes_effect_without_a_restart` and `a_revoked_node_is_not_counted_among_the_three_that_a_removal_must_leave`.

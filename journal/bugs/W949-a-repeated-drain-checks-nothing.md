@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -10,18 +10,20 @@ An independent tester.
 
 ## How it showed
 
-One node was drained, and another died. Through the API, a repeat of the drain with a window, or for its rack, got 200, though a volume would have lost its majority.
+One node was drained, and another died. A repeat of the drain with a window, or for the rack, answered 200.
 
 ## Cause
 
-Those calls skip the check for a node that is drained already (`control/src/nodes/modes.rs`, `control/src/nodes/domains.rs`).
+Both skipped the check for a node that was drained already.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+Both check it again. A rack's drain remembers which nodes have passed while its tries time out, so that a large rack still ends.
 
-A repeat checks again.
+## What it cost
 
-## Test
+A window can't be renewed while a volume would lose its majority. A repeat takes as long as the first call.
 
-The case [`repeated_drain_checks_nothing`](../../crates/baton/tests/cases/repeated_drain_checks_nothing.sh) is expected to fail.
+## Tests
+
+`a_repeated_drain_of_a_node_or_a_rack_is_checked_again`.

@@ -54,12 +54,12 @@ cases! {
     #[ignore = "a guest"] why_misses_a_paused_guest { known_bug!("W945" fails with "and why says"); }
     #[ignore = "a guest"] top_counts_refused_writes { known_bug!("W945" fails with "but top shows"); }
     #[ignore = "slow"] cut_off_controller_has_no_witness { known_bug!("W946" fails with "confirmed calls are undone"); }
-    #[ignore = "slow"] migration_memory_is_not_changed { known_bug!("W947" fails with "upkeep shows a week"); }
-    #[ignore = "it waits for set times"] removal_counts_a_revoked_node { known_bug!("W947" fails with "the removal was accepted"); }
+    #[ignore = "slow"] migration_memory_is_not_changed {}
+    #[ignore = "it waits for set times"] removal_counts_a_revoked_node {}
     #[ignore = "it waits for set times"] window_hidden_while_down { known_bug!("W948" fails with "names neither the drain" | "undrain says"); }
     #[ignore = "slow"] preallocated_drive_called_full { known_bug!("W948" fails with "and status says"); }
     #[ignore = "slow"] failed_drive_stays_busy { known_bug!("W948" fails with "can't be unmounted"); }
-    #[ignore = "it waits for set times"] repeated_drain_checks_nothing { known_bug!("W949" fails with "would lose its majority"); }
+    #[ignore = "it waits for set times"] repeated_drain_checks_nothing {}
     #[ignore = "a guest"] held_writes_block_the_monitor { known_bug!("H960" fails with "30 s into the migration"); }
     #[ignore = "a guest"] disk_hangs_after_a_relay_is_killed { known_bug!("H962" fails with "has had no answer"); }
     #[ignore = "needs QEMU 10"] paused_guest_arrives_torn {}
