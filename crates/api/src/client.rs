@@ -18,6 +18,8 @@ use crate::*;
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A controller whose machine acknowledges nothing for this long is dead or cut off.
 const SILENCE: Duration = Duration::from_secs(2);
+/// After so many, a call goes without its guard, so that no stream of changes can hold up a revocation.
+const GUARDED_TRIES_MAX: usize = 16;
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(10);
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(320);
 
@@ -372,17 +374,15 @@ impl Client {
         self.delete(&path!("snapshots/{}/exports/{}", name, host)).await
     }
 
+    /// It spares a schedule that is set or deleted later.
     pub async fn schedule_backups(&self, new: &BackupSchedule) -> Result<BackupSchedule, Error> {
-        self.post("backup-schedules", new).await
+        let replaced = schedule_path(new.attachment.as_deref())?;
+        self.post_as_of_now("backup-schedules", Some(&replaced), &|it| it.json(new)).await
     }
 
     /// Without a VM, it deletes the default schedule. It spares one that is set later.
     pub async fn unschedule_backups(&self, vm: Option<&str>) -> Result<(), Error> {
-        let path = match vm {
-            Some(vm) => path!("backup-schedules/{}", vm),
-            None => "default-backup-schedule".into(),
-        };
-        self.delete_as_found(&path, BackupSchedule::meant).await
+        self.delete_as_found(&schedule_path(vm)?, BackupSchedule::meant).await
     }
 
     pub async fn due_backups(&self, repository: &str) -> Result<Vec<BackupJob>, Error> {
@@ -483,7 +483,7 @@ impl Client {
 
     /// Ends a drain or a removal.
     pub async fn undrain_node(&self, name: &str) -> Result<Node, Error> {
-        self.call(Method::POST, &path!("nodes/{}/undrain", name)).await
+        self.post_as_of_now(&path!("nodes/{}/undrain", name), None, &|it| it).await
     }
 
     pub async fn catch_up(&self, node: &str, from_id: u64) -> Result<crate::CatchUp, Error> {
@@ -493,7 +493,7 @@ impl Client {
 
     /// Starts a removal, which is done when [`node`](Self::node) shows [`NodeMode::Removed`].
     pub async fn remove_node(&self, name: &str) -> Result<Node, Error> {
-        self.call(Method::POST, &path!("nodes/{}/remove", name)).await
+        self.post_as_of_now(&path!("nodes/{}/remove", name), None, &|it| it).await
     }
 
     pub async fn expel_lost(
@@ -501,7 +501,8 @@ impl Client {
         node: &str,
         accept_data_loss: bool,
     ) -> Result<crate::Expelled, Error> {
-        self.post(&path!("nodes/{}/expel-lost", node), &crate::ExpelLost { accept_data_loss }).await
+        let order = crate::ExpelLost { accept_data_loss };
+        self.post_as_of_now(&path!("nodes/{}/expel-lost", node), None, &|it| it.json(&order)).await
     }
 
     pub async fn plan_expulsion(&self, node: &str) -> Result<crate::ExpulsionPlan, Error> {
@@ -518,7 +519,8 @@ impl Client {
         node: &str,
         drive: &crate::NewDrive,
     ) -> Result<Vec<Drive>, Error> {
-        Ok(self.post::<Page<_>>(&path!("nodes/{}/drives", node), drive).await?.items)
+        let call = path!("nodes/{}/drives", node);
+        Ok(self.post_as_of_now::<Page<_>>(&call, None, &|it| it.json(drive)).await?.items)
     }
 
     /// Starts a drain, which is done when [`drives`](Self::drives) shows [`DriveState::Drained`].
@@ -531,7 +533,14 @@ impl Client {
     }
 
     pub async fn remove_drive(&self, node: &str, path: &str) -> Result<Vec<Drive>, Error> {
-        self.change_drive(&path!("nodes/{}/drives/remove", node), path).await
+        let (call, drive) =
+            (path!("nodes/{}/drives/remove", node), DrivePath { path: path.into() });
+        Ok(self.post_as_of_now::<Page<_>>(&call, None, &|it| it.json(&drive)).await?.items)
+    }
+
+    /// The write-off that the node waits for. It is answered without a catalog.
+    pub async fn wanted_write_off(&self, node: &str) -> Result<Option<WriteOff>, Error> {
+        self.call(Method::GET, &path!("nodes/{}/drives/write-off", node)).await
     }
 
     /// Approves the write-off that the node waits for, whatever is lost by it.
@@ -559,7 +568,7 @@ impl Client {
     }
 
     pub async fn revoke(&self, revocation: &crate::NewRevocation) -> Result<Revocation, Error> {
-        self.post("revocations", revocation).await
+        self.post_as_of_now("revocations", None, &|it| it.json(revocation)).await
     }
 
     pub async fn metrics_token(&self) -> Result<crate::MetricsToken, Error> {
@@ -680,11 +689,41 @@ impl Client {
         if Version(self.versions().await?.cluster) < Version::GUARDED_DELETIONS {
             return self.delete(path).await;
         }
-        let meant = match self.call(Method::GET, path).await {
-            Err(error) if error.code() == Some(Code::NotFound) => Meant::id(0),
-            found => meant(&found?),
-        };
+        let meant = self.find(path).await?.as_ref().map_or(Meant::id(0), meant);
         self.meaning(meant).delete(path).await
+    }
+
+    /// Names the cluster's revision, or the `schedule` that it replaces, so that a try which runs after
+    /// its caller has gone undoes no later change. While the caller waits, it looks again.
+    async fn post_as_of_now<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        schedule: Option<&str>,
+        fill: Fill<'_>,
+    ) -> Result<T, Error> {
+        for _ in (0..GUARDED_TRIES_MAX).filter(|_| self.meant == Meant::default()) {
+            let mut meant = Meant::default();
+            if let Some(schedule) = schedule {
+                meant =
+                    self.find(schedule).await?.as_ref().map_or(Meant::id(0), BackupSchedule::meant);
+            }
+            if meant.id.is_none_or(|id| id == 0) {
+                // A controller of release 0.4.0 has none, and ignores these guards.
+                meant.revision = self.find::<Revision>("revision").await?.map(|it| it.revision);
+            }
+            match self.meaning(meant).answer(Method::POST, path, fill).await {
+                Err(error) if error.code() == Some(Code::Changed) => {}
+                answer => return answer,
+            }
+        }
+        self.answer(Method::POST, path, fill).await
+    }
+
+    async fn find<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, Error> {
+        match self.call(Method::GET, path).await {
+            Err(error) if error.code() == Some(Code::NotFound) => Ok(None),
+            found => found.map(Some),
+        }
     }
 
     async fn answer<T: DeserializeOwned>(
@@ -733,6 +772,13 @@ impl Client {
         }
         Err(error)
     }
+}
+
+fn schedule_path(vm: Option<&str>) -> Result<String, Error> {
+    Ok(match vm {
+        Some(vm) => path!("backup-schedules/{}", vm),
+        None => "default-backup-schedule".into(),
+    })
 }
 
 /// The settings of a client that trusts these authorities, and no others.

@@ -18,7 +18,7 @@ pub struct Meant {
     #[serde(rename = "if_id")]
     pub id: Option<u64>,
     /// The `revision` of the volume or standby, or of the attachment whose migration is to begin.
-    /// No other call takes it.
+    /// A call on a member, a drive or a schedule takes the cluster's [`Revision`].
     #[serde(rename = "if_revision")]
     pub revision: Option<u64>,
     /// The `generation` of the attachment, migration or export. Only calls on those take it.
@@ -27,6 +27,12 @@ pub struct Meant {
     /// The `id` of the snapshot to go back to. Only a revert takes it.
     #[serde(rename = "if_snapshot")]
     pub snapshot: Option<u64>,
+}
+
+/// Changes with any member, with a node's mode, disks or list of drives, and when a schedule is deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Revision {
+    pub revision: u64,
 }
 
 impl Meant {

@@ -78,7 +78,13 @@ impl Verb {
             Self::Remove(Which { node, path }) => (api.remove_drive(&node, &path).await?, node),
             // A rebuild of the catalog may be waiting for it.
             Self::WriteOff { node, .. } if api.status().await?.catalog == CatalogState::Old => {
-                (api.write_off(&node).await?, node)
+                let meant = match api.wanted_write_off(&node).await {
+                    Ok(wanted) => Meant::id(wanted.map_or(0, |it| it.id)),
+                    Err(error) if error.is_retryable() => return Err(error.into()),
+                    // A controller of release 0.4.0 can't say.
+                    Err(_) => Meant::default(),
+                };
+                (api.meaning(meant).write_off(&node).await?, node)
             }
             Self::WriteOff { node, .. } => match api.node(&node).await?.write_off {
                 Some(wanted) => (api.meaning(Meant::id(wanted.id)).write_off(&node).await?, node),

@@ -10,6 +10,7 @@ use crate::backups::deposits::Deposits;
 use crate::catalog::rows::{Holding, Node, RosterVersion};
 use crate::catalog::{Catalog, Row};
 use crate::failure::{Failure, Result, check_name};
+use crate::intent::{Intent, cluster_revision};
 use crate::keys::Keys;
 use crate::members::{Fleet, Links, Registrar, Versions};
 use crate::nodes::drives::Drives;
@@ -47,6 +48,10 @@ impl Certificates {
             },
         )
         .await
+    }
+
+    pub async fn revision(&self) -> Result<api::Revision> {
+        Ok(api::Revision { revision: cluster_revision(self.catalog.get("").await?) })
     }
 
     pub async fn authority(&self) -> Result<api::Authority> {
@@ -154,7 +159,11 @@ impl Certificates {
         }
     }
 
-    pub async fn revoke(&self, revocation: &api::NewRevocation) -> Result<api::Revocation> {
+    pub async fn revoke(
+        &self,
+        revocation: &api::NewRevocation,
+        intent: &Intent,
+    ) -> Result<api::Revocation> {
         check_name(&revocation.name)?;
         let role = Role::from(revocation.role);
         if role == Role::Control && revocation.name == self.name {
@@ -164,7 +173,11 @@ impl Certificates {
         let member = Identity::new(role, &revocation.name);
         self.keys.invitations.check_revocable(&member, revocation.in_advance).await?;
         // Or a late copy of this commit would put back an old version of the roster.
-        if transaction.get::<Identity>(&member.key()).await?.is_none()
+        let is_repeat = transaction.get::<Identity>(&member.key()).await?.is_some();
+        if !is_repeat {
+            intent.check_cluster(&mut transaction).await?;
+        }
+        if !is_repeat
             && role == Role::Node
             && let Some(node) = transaction.get::<Node>(&member.name).await?
             && node.mode != NodeMode::Removed

@@ -151,17 +151,8 @@ impl Controller {
         let copies = Copies::new(&catalog, &links, &targets, &fleet, &remnants);
         let stakes = Stakes::new(&catalog, &fleet, &registrar);
         let drives = Drives::new(&catalog, &links, &fleet, &write_offs);
-        let node_views = NodeViews::new(
-            &upkeep,
-            &catalog,
-            &links,
-            &targets,
-            &fleet,
-            &write_offs,
-            &room,
-            &stakes,
-            &drives,
-        );
+        let node_views =
+            NodeViews::new(&upkeep, &catalog, &links, &targets, &fleet, &room, &stakes, &drives);
         let node_modes = NodeModes::new(
             &catalog,
             &targets,
@@ -323,7 +314,8 @@ impl Controller {
         let losses =
             Losses::new(&catalog, &links, &targets, &fleet, &versions, &stakes, &deletions);
         let approvals = Approvals::new(&catalog, &write_offs, &stakes, &drives, &losses);
-        let drive_additions = DriveAdditions::new(&catalog, &drives, &losses, &versions);
+        let drive_additions =
+            DriveAdditions::new(&catalog, &registrar, &drives, &losses, &versions);
         let removals = Removals::new(&catalog, &fleet, &registrar, &leftovers, &losses);
         let waiting = Waiting::new(&catalog, &fleet, &registrar, &versions, &continuity, &deposits);
         let certificates = Certificates::new(

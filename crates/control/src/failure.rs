@@ -71,6 +71,8 @@ pub enum Failure {
          at it again"
     )]
     Changed(&'static str, String),
+    #[error("the cluster is no longer at the revision that this call names; look at it again")]
+    ClusterChanged,
     #[error("volume {volume} is attached to {attachment}: detach it first")]
     Attached { volume: String, attachment: String },
     #[error("migration {0} of this attachment is under way: finish or abort it first")]
@@ -506,7 +508,7 @@ impl Failure {
                 Code::Unavailable
             }
             NoRebuildToExpel(_) => Code::Conflict,
-            Changed(..) | ReplacedKey(_) => Code::Changed,
+            Changed(..) | ClusterChanged | ReplacedKey(_) => Code::Changed,
             OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,
             MayBeLeftOut => Code::Unavailable,
             HungUp | LogBlocked | Overtaken(..) | Unconfirmed | Unwitnessed(_) => Code::Unavailable,

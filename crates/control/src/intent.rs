@@ -11,7 +11,8 @@ use std::sync::{Arc, OnceLock};
 use baton_api::Meant;
 use baton_proto::Since;
 
-use crate::catalog::rows::{Deed, Volume};
+use crate::catalog::Transaction;
+use crate::catalog::rows::{Deed, RosterVersion, Volume};
 use crate::failure::{Failure, Result};
 
 /// Tells whether a call's caller is still waiting for the answer.
@@ -93,6 +94,17 @@ impl Intent {
         }
     }
 
+    /// Passes unless the call names another [revision](cluster_revision) of the cluster than the one
+    /// on which the transaction now depends.
+    pub async fn check_cluster(&self, transaction: &mut Transaction) -> Result<()> {
+        if let Some(named) = self.named.revision
+            && named != cluster_revision(transaction.get("").await?)
+        {
+            return Err(Failure::ClusterChanged);
+        }
+        self.caller.check()
+    }
+
     /// Fixes the volume for a call that can [check](Self::check_volume) it only after long work.
     pub fn begin_on(&self, volume: &Volume) {
         self.fixed
@@ -127,6 +139,11 @@ impl Intent {
     pub fn began_on_other_than(&self, id: u64) -> bool {
         self.fixed.get().is_some_and(|&fixed| differ(fixed, Meant::id(id)))
     }
+}
+
+/// Every commit that changes a member draws a new one. It fits the numbers of any JSON parser.
+pub fn cluster_revision(version: Option<RosterVersion>) -> u64 {
+    version.map_or(0, |it| it.0 % (1 << 53))
 }
 
 /// An id for a connection or a schedule. It is never 0, and fits the numbers of any JSON parser.

@@ -314,13 +314,14 @@ impl<'a> Turn<'a> {
             });
         }
         self.save().await?;
-        let exports = api.attach(&name, host, &volumes).await?.exports;
+        let attached = api.attach(&name, host, &volumes).await?;
+        let (meant, exports) = (attached.meant(), attached.exports);
         let mut sizes = HashMap::new();
         for volume in &volumes {
             match self.volume(volume).await.and_then(|it| it.ok_or_else(|| not_ours(volume))) {
                 Ok(found) => drop(sizes.insert(volume, found.size_bytes)),
                 Err(error) => {
-                    api.detach(&name).await?;
+                    api.meaning(meant).detach(&name).await?;
                     return Err(error);
                 }
             }
@@ -583,7 +584,13 @@ impl<'a> Turn<'a> {
             if let Some(applied) = self.record.applied.as_ref().filter(|it| it.name == attachment) {
                 unchanged = applied.volumes.clone();
             }
-            self.api.detach(&attachment).await?;
+            let meant = match self.api.attachment(&attachment).await {
+                Err(error) if error.code() == Some(baton_api::Code::NotFound) => {
+                    baton_api::Meant::generation(0)
+                }
+                found => found?.meant(),
+            };
+            self.api.meaning(meant).detach(&attachment).await?;
         }
         Ok(unchanged)
     }

@@ -203,12 +203,16 @@ fn a_late_deletion_spares_a_later_connection_of_that_name() {
 
 /// Runs a command, and returns the path and query of its last deletion.
 fn deletion_by(cluster: &TestCluster, command: &str) -> String {
+    last_call_by(cluster, command, "DELETE")
+}
+
+fn last_call_by(cluster: &TestCluster, command: &str, method: &str) -> String {
     let log = || fs::read_to_string(cluster.process("c1").log()).unwrap();
     let before = log().len();
     cluster.baton(command).ok();
     let path = || {
         let log = log();
-        let line = log[before..].split_inclusive('\n').rfind(|it| it.contains("DELETE"))?;
+        let line = log[before..].split_inclusive('\n').rfind(|it| it.contains(method))?;
         let after = |start| Some(line.split_once(start)?.1.split_once('"')?.0);
         let path = format!("{}?{}", after("/v1/")?, after("query=\"").unwrap_or_default());
         line.ends_with('\n').then_some(path)
@@ -414,4 +418,57 @@ fn a_late_call_without_its_guard_acts_on_whatever_has_the_name() {
     assert_changed(api.post(&guarded, late.clone()));
     assert_eq!(api.post(&path, late).ok::<Value>()["state"], "open");
     assert_eq!(api.get("attachments/vm").ok::<Attachment>().host, "h1", "it moves no disk");
+}
+
+/// L909.
+#[test]
+fn a_late_schedule_spares_a_later_one_and_does_not_undo_a_deletion() {
+    let cluster = TestCluster::start();
+    let api = &cluster.api;
+    let set = |keep: u32| {
+        let command =
+            format!("backup schedule --all --every 1h --keep-last {keep} --repository /b");
+        let call = last_call_by(&cluster, &command, "POST");
+        (call, api.get("backup-schedules").body["items"][0].take())
+    };
+    let (first, second) = (set(1), set(2));
+    api.post(&second.0, second.1.clone()).ok::<Value>();
+    let kept = set(100).1;
+    for (call, body) in [&first, &second] {
+        assert_changed(api.post(call, body.clone()));
+    }
+    assert_eq!(api.get("backup-schedules").body["items"], json!([kept]));
+    cluster.baton("backup unschedule --all").ok();
+    assert_changed(api.post(&first.0, first.1));
+}
+
+/// L909.
+#[test]
+fn a_late_call_on_a_member_or_a_drive_is_refused_once_the_cluster_has_changed() {
+    let shape = baton_local::Shape { nodes: 4, drives_per_node: 2, ..Default::default() };
+    let cluster = TestCluster::with(shape);
+    let api = &cluster.api;
+    cluster.baton("node drain n1").ok();
+    let undrain = last_call_by(&cluster, "node undrain n1", "POST");
+    cluster.baton("node drain n1").ok();
+    assert_changed(api.post(&undrain, Value::Null));
+
+    let guard = undrain.split_once('?').unwrap().1;
+    let drive = json!({ "path": cluster.process("n4").entry().drives[1] });
+    for (path, body) in [
+        ("nodes/n4/remove", Value::Null),
+        ("nodes/n4/expel-lost", json!({ "accept_data_loss": true })),
+        ("nodes/n4/drives/remove", drive),
+        ("revocations", json!({ "role": "node", "name": "n4", "accept_data_loss": true })),
+    ] {
+        assert_changed(api.post(&format!("{path}?{guard}"), body));
+    }
+    for (command, body) in [
+        ("node remove n4", Value::Null),
+        ("cert revoke host h1", json!({ "role": "host", "name": "h1" })),
+    ] {
+        let call = last_call_by(&cluster, command, "POST");
+        assert!(call.contains("if_revision"), "{call}");
+        api.post(&call, body).ok::<Value>();
+    }
 }

@@ -64,7 +64,7 @@ struct Seen {
 }
 
 impl Schedules {
-    pub async fn set(&self, schedule: &BackupSchedule) -> Result<BackupSchedule> {
+    pub async fn set(&self, schedule: &BackupSchedule, intent: &Intent) -> Result<BackupSchedule> {
         if schedule.every_s > 0 || !schedule.repository.is_empty() {
             check_repository(&schedule.repository)?;
         }
@@ -73,7 +73,20 @@ impl Schedules {
             self.catalog.known::<Attachment>("attachment", vm).await?;
         }
         let new = BackupSchedule { id: draw_id(), ..schedule.clone() };
-        self.commit(self.catalog.transaction(), &new.key(), Some(&new)).await?;
+        let mut transaction = self.catalog.transaction();
+        let old = transaction.get::<BackupSchedule>(&new.key()).await?;
+        let id = old.as_ref().and_then(|it| it.id.0).unwrap_or(0);
+        let guard = match intent.named().id.is_some_and(|named| named != id) {
+            true => Err(Failure::Changed("backup-schedule", new.key())),
+            false => intent.check_cluster(&mut transaction).await,
+        };
+        // A repeat of a call that succeeded only waits for the nodes to have it.
+        if guard.is_err() && old.map(without_id) == Some(without_id(new.clone())) {
+            self.deposits.confirm::<BackupSchedule>(&new.key()).await?;
+        } else {
+            guard?;
+            self.commit(transaction, &new.key(), Some(&new)).await?;
+        }
         Ok(without_id(new))
     }
 
@@ -85,8 +98,13 @@ impl Schedules {
     /// Without a VM, the default.
     pub async fn delete(&self, vm: Option<&str>, intent: &Intent) -> Result<()> {
         let mut transaction = self.catalog.transaction();
-        if let Some(found) = transaction.get::<BackupSchedule>(key(vm)).await? {
+        let found = transaction.get::<BackupSchedule>(key(vm)).await?;
+        if let Some(found) = &found {
             intent.check("backup-schedule", key(vm), found.meant())?;
+        }
+        // The cluster's revision stops a late call that has found no schedule either.
+        if found.is_some() || intent.named().id.is_some() {
+            transaction.put(&crate::catalog::rows::RosterVersion(rand::random()));
         }
         self.commit(transaction, key(vm), None).await
     }

@@ -22,6 +22,7 @@ use crate::repeat::repeat;
 
 type Control = State<Arc<Calls>>;
 
+const OF_CLUSTER: &[&str] = &["if_revision"];
 const OF_VOLUME: &[&str] = &["if_id", "if_revision"];
 
 #[derive(utoipa::OpenApi)]
@@ -91,12 +92,13 @@ pub fn calls() -> (Router<Arc<Calls>>, OpenApi) {
             .routes(routes!(drain_drive))
             .routes(routes!(undrain_drive))
             .routes(routes!(remove_drive))
-            .routes(routes!(write_off))
+            .routes(routes!(write_off, wanted_write_off))
             .routes(routes!(doubts))
             .routes(routes!(trust_disks))
             .routes(routes!(hosts))
             .routes(routes!(host))
             .routes(routes!(revoke, revocations))
+            .routes(routes!(revision))
             .routes(routes!(certificates))
             .routes(routes!(authority))
             .routes(routes!(metrics_token))
@@ -260,14 +262,16 @@ async fn plan_volume_write_off(
 }
 
 /// Gives up the old replicas that a move has kept, or the rest of a stalled fill.
-#[utoipa::path(post, path = "/v1/volumes/{name}/write-off", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/volumes/{name}/write-off", params(("name" = String, Path), Meant),
     request_body = VolumeWriteOff, responses((status = OK, body = Volume)))]
 async fn write_off_volume(
     State(control): Control,
+    intent: Intent,
     AnyName(name): AnyName,
     Body(body): Body<VolumeWriteOff>,
 ) -> Result<Json<Volume>> {
-    control.last_copies.write_off(&name, &body).await.map(Json)
+    let intent = intent.taking(OF_VOLUME)?;
+    control.last_copies.write_off(&name, &body, &intent).await.map(Json)
 }
 
 /// Says which copy a salvage would take, and what would be lost. It changes nothing.
@@ -599,10 +603,15 @@ async fn drain_node(
 }
 
 /// Ends a drain or a removal. What has moved stays where it is.
-#[utoipa::path(post, path = "/v1/nodes/{name}/undrain", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/nodes/{name}/undrain", params(("name" = String, Path), Meant),
     responses((status = OK, body = Node)))]
-async fn undrain_node(State(control): Control, Names([name]): Names<1>) -> Result<Json<Node>> {
-    repeat(|| control.node_modes.set(&name, NodeMode::Active)).await.map(Json)
+async fn undrain_node(
+    State(control): Control,
+    intent: Intent,
+    Names([name]): Names<1>,
+) -> Result<Json<Node>> {
+    let intent = intent.taking(OF_CLUSTER)?;
+    repeat(|| control.node_modes.set(&name, NodeMode::Active, &intent)).await.map(Json)
 }
 
 /// Says whether every volume on a node could do without it now, and without these others. It changes nothing.
@@ -664,22 +673,29 @@ async fn catch_up(
 }
 
 /// Starts to move a node's replicas away, whether it is alive or not.
-#[utoipa::path(post, path = "/v1/nodes/{name}/remove", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/nodes/{name}/remove", params(("name" = String, Path), Meant),
     responses((status = OK, body = Node)))]
-async fn remove_node(State(control): Control, Names([name]): Names<1>) -> Result<Json<Node>> {
-    repeat(|| control.node_modes.set(&name, NodeMode::Removing)).await.map(Json)
+async fn remove_node(
+    State(control): Control,
+    intent: Intent,
+    Names([name]): Names<1>,
+) -> Result<Json<Node>> {
+    let intent = intent.taking(OF_CLUSTER)?;
+    repeat(|| control.node_modes.set(&name, NodeMode::Removing, &intent)).await.map(Json)
 }
 
 /// Passes the votes of the replicas that a running node has lost to demoted replicas, where volumes
 /// wait for that. Revoking a node passes its votes on too, even if it has the last good copy of something.
-#[utoipa::path(post, path = "/v1/nodes/{name}/expel-lost", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/nodes/{name}/expel-lost", params(("name" = String, Path), Meant),
     request_body = baton_api::ExpelLost, responses((status = OK, body = baton_api::Expelled)))]
 async fn expel_lost(
     State(control): Control,
+    intent: Intent,
     Names([name]): Names<1>,
     Body(order): Body<baton_api::ExpelLost>,
 ) -> Result<Json<baton_api::Expelled>> {
-    control.votes.expel_lost(&name, &order).await.map(Json)
+    let intent = intent.taking(OF_CLUSTER)?;
+    control.votes.expel_lost(&name, &order, &intent).await.map(Json)
 }
 
 /// Says how many volumes wait for a node's vote, and which might lose data without it.
@@ -701,14 +717,16 @@ async fn drives(State(control): Control, Names([name]): Names<1>) -> Result<Json
 
 /// Adds an empty folder or a blank block device, or puts it in the place of a failed drive.
 /// One that was written off or removed is emptied.
-#[utoipa::path(post, path = "/v1/nodes/{name}/drives", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/nodes/{name}/drives", params(("name" = String, Path), Meant),
     request_body = NewDrive, responses((status = OK, body = Page<Drive>)))]
 async fn add_drive(
     State(control): Control,
+    intent: Intent,
     Names([name]): Names<1>,
     Body(drive): Body<NewDrive>,
 ) -> Result<Json<Page<Drive>>> {
-    repeat(|| control.drive_additions.add(&name, &drive)).await.map(Json)
+    let intent = intent.taking(OF_CLUSTER)?;
+    repeat(|| control.drive_additions.add(&name, &drive, &intent)).await.map(Json)
 }
 
 /// Starts to move what a drive holds to the node's other drives, if they have room.
@@ -731,6 +749,16 @@ async fn undrain_drive(
     Body(drive): Body<DrivePath>,
 ) -> Result<Json<Page<Drive>>> {
     repeat(|| control.drives.change(&name, &drive.path, DriveCommand::Undrain)).await.map(Json)
+}
+
+/// Gives the write-off that a node waits for, or null. It needs no catalog.
+#[utoipa::path(get, path = "/v1/nodes/{name}/drives/write-off", params(("name" = String, Path)),
+    responses((status = OK, body = Option<WriteOff>)))]
+async fn wanted_write_off(
+    State(control): Control,
+    Names([name]): Names<1>,
+) -> Json<Option<WriteOff>> {
+    Json(control.drives.wanted_write_off(&name))
 }
 
 /// Approves the write-off that a node waits for. **What it gives up may be the last copy.**
@@ -764,14 +792,16 @@ async fn trust_disks(
 }
 
 /// Forgets a drive that is drained or has failed.
-#[utoipa::path(post, path = "/v1/nodes/{name}/drives/remove", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/nodes/{name}/drives/remove", params(("name" = String, Path), Meant),
     request_body = DrivePath, responses((status = OK, body = Page<Drive>)))]
 async fn remove_drive(
     State(control): Control,
+    intent: Intent,
     Names([name]): Names<1>,
     Body(drive): Body<DrivePath>,
 ) -> Result<Json<Page<Drive>>> {
-    repeat(|| control.drives.change(&name, &drive.path, DriveCommand::Remove)).await.map(Json)
+    let intent = intent.taking(OF_CLUSTER)?;
+    repeat(|| control.drive_additions.remove(&name, &drive.path, &intent)).await.map(Json)
 }
 
 /// Lists the hosts.
@@ -789,13 +819,15 @@ async fn host(State(control): Control, Names([name]): Names<1>) -> Result<Json<H
 }
 
 /// Shuts a member out for good. A node that may have the last copy of some write needs `accept_data_loss`.
-#[utoipa::path(post, path = "/v1/revocations", request_body = baton_api::NewRevocation,
-    responses((status = OK, body = Revocation)))]
+#[utoipa::path(post, path = "/v1/revocations", params(Meant),
+    request_body = baton_api::NewRevocation, responses((status = OK, body = Revocation)))]
 async fn revoke(
     State(control): Control,
+    intent: Intent,
     Body(body): Body<baton_api::NewRevocation>,
 ) -> Result<Json<Revocation>> {
-    repeat(|| control.certificates.revoke(&body)).await.map(Json)
+    let intent = intent.taking(OF_CLUSTER)?;
+    repeat(|| control.certificates.revoke(&body, &intent)).await.map(Json)
 }
 
 /// Lists the members that are shut out.
@@ -806,6 +838,12 @@ async fn revocations(
     Paged(paging): Paged,
 ) -> Result<Json<Page<Revocation>>> {
     repeat(|| control.certificates.revocations(&paging)).await.map(Json)
+}
+
+/// Gives the cluster's revision, which guards a call on a member, a drive or a schedule.
+#[utoipa::path(get, path = "/v1/revision", responses((status = OK, body = Revision)))]
+async fn revision(State(control): Control) -> Result<Json<Revision>> {
+    repeat(|| control.certificates.revision()).await.map(Json)
 }
 
 /// Lists each member's certificate.
@@ -960,13 +998,15 @@ async fn capacity(State(control): Control) -> Result<Json<Capacity>> {
 }
 
 /// Sets a VM's schedule of backups, or the default.
-#[utoipa::path(post, path = "/v1/backup-schedules", request_body = BackupSchedule,
-    responses((status = OK, body = BackupSchedule)))]
+#[utoipa::path(post, path = "/v1/backup-schedules", params(Meant),
+    request_body = BackupSchedule, responses((status = OK, body = BackupSchedule)))]
 async fn schedule_backups(
     State(control): Control,
+    intent: Intent,
     Body(body): Body<BackupSchedule>,
 ) -> Result<Json<BackupSchedule>> {
-    repeat(|| control.schedules.set(&body)).await.map(Json)
+    let intent = intent.taking(&["if_id", "if_revision"])?;
+    repeat(|| control.schedules.set(&body, &intent)).await.map(Json)
 }
 
 /// Lists the schedules.

@@ -1,5 +1,6 @@
-//! Adding a drive, which empties it. One that was written off may have the last copy of some blocks.
+//! Adding a drive, which empties it, and forgetting one. A drive that was written off may have the last copy of some blocks.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use baton_api::{self as api, Page};
@@ -10,7 +11,8 @@ use baton_proto::admin::{CommandError, DriveCommand};
 use crate::catalog::Catalog;
 use crate::catalog::rows::Node;
 use crate::failure::{Failure, Result};
-use crate::members::Versions;
+use crate::intent::Intent;
+use crate::members::{Registrar, Versions};
 use crate::nodes::drives::Drives;
 use crate::nodes::judge::Loss;
 use crate::nodes::losses::Losses;
@@ -20,6 +22,7 @@ use crate::problems::{list, named};
 part! {
     pub struct DriveAdditions {
         catalog: Catalog,
+        registrar: Arc<Registrar>,
         drives: Arc<Drives>,
         losses: Arc<Losses>,
         versions: Arc<Versions>,
@@ -27,11 +30,46 @@ part! {
 }
 
 impl DriveAdditions {
-    pub async fn add(&self, name: &str, call: &api::NewDrive) -> Result<Page<api::Drive>> {
+    pub async fn add(
+        &self,
+        name: &str,
+        call: &api::NewDrive,
+        intent: &Intent,
+    ) -> Result<Page<api::Drive>> {
+        let drives = match self.add_if_harmless(name, &call.path).await? {
+            Some(drives) => drives,
+            None => self.overwrite(name, call, intent).await?,
+        };
+        self.revise().await.map(|()| drives)
+    }
+
+    pub async fn remove(
+        &self,
+        name: &str,
+        path: &str,
+        intent: &Intent,
+    ) -> Result<Page<api::Drive>> {
+        if let Err(changed) = intent.check_cluster(&mut self.catalog.transaction()).await {
+            let drives = self.drives.list(name).await?;
+            let is_listed = drives.items.iter().any(|it| Path::new(&it.path) == Path::new(path));
+            return if is_listed { Err(changed) } else { Ok(drives) };
+        }
+        let drives = self.drives.change(name, path, DriveCommand::Remove).await?;
+        self.revise().await.map(|()| drives)
+    }
+
+    /// The path may stand for another drive now, which no earlier call has meant.
+    async fn revise(&self) -> Result<()> {
+        self.registrar.commit(self.catalog.transaction()).await.map(drop)
+    }
+
+    async fn overwrite(
+        &self,
+        name: &str,
+        call: &api::NewDrive,
+        intent: &Intent,
+    ) -> Result<Page<api::Drive>> {
         if !call.accept_data_loss {
-            if let Some(drives) = self.add_if_harmless(name, &call.path).await? {
-                return Ok(drives);
-            }
             let node: Node = self.catalog.known("node", name).await?;
             let obstacles = self.losses.judge(node.id(), Loss::FormerDrive).known().await?;
             let lacking = obstacles.of(&[Wait::Unknown, Wait::Writes, Wait::Blocks]);
@@ -44,6 +82,7 @@ impl DriveAdditions {
                 return Err(Failure::EmptiesRemnants(call.path.clone(), list(&kept.first)));
             }
         }
+        intent.check_cluster(&mut self.catalog.transaction()).await?;
         self.drives.change(name, &call.path, DriveCommand::Add).await
     }
 

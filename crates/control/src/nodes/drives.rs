@@ -41,6 +41,11 @@ impl Drives {
         Ok(Page { items, next: None })
     }
 
+    pub fn wanted_write_off(&self, name: &str) -> Option<api::WriteOff> {
+        let wanted = self.write_offs.of(NodeId::named(name))?.write_off;
+        Some(api::WriteOff { id: wanted.id, what: wanted.what })
+    }
+
     /// On an operator's word, whatever is lost by it. A node that wants none is left as it is.
     /// It needs no catalog, since a rebuild of that may be waiting for it.
     pub async fn write_off(&self, name: &str, intent: &Intent) -> Result<Page<api::Drive>> {

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Node, RosterVersion, Volume, now_ms};
 use crate::failure::{Failure, Result, known};
+use crate::intent::Intent;
 use crate::members::{Fleet, Registrar, Roster, Targets};
 use crate::nodes::drives::Drives;
 use crate::nodes::link_tests::{LinkTests, Round};
@@ -123,11 +124,11 @@ impl NodeModes {
     /// On a node that is drained already, a window replaces the one that it has.
     pub async fn drain(&self, name: &str, window_s: Option<u64>) -> Result<api::Node> {
         check_window(window_s)?;
-        self.set_for(name, NodeMode::Draining, window_s).await
+        self.set_for(name, NodeMode::Draining, window_s, None).await
     }
 
-    pub async fn set(&self, name: &str, mode: NodeMode) -> Result<api::Node> {
-        self.set_for(name, mode, None).await
+    pub async fn set(&self, name: &str, mode: NodeMode, intent: &Intent) -> Result<api::Node> {
+        self.set_for(name, mode, None, Some(intent)).await
     }
 
     async fn set_for(
@@ -135,12 +136,17 @@ impl NodeModes {
         name: &str,
         mode: NodeMode,
         window_s: Option<u64>,
+        intent: Option<&Intent>,
     ) -> Result<api::Node> {
         let mut transaction = self.catalog.transaction();
         // Two nodes that may each go, but not both, must not be let go at once.
         transaction.get::<RosterVersion>("").await?;
         let mut node: Node = known(transaction.get(name).await?, "node", name)?;
         let roster = self.registrar.refresh().await?;
+        let is_repeat = node.mode == mode || node.mode == NodeMode::Removed;
+        if let Some(intent) = intent.filter(|_| !is_repeat) {
+            intent.check_cluster(&mut transaction).await?;
+        }
         match (node.mode, mode) {
             // It still votes, and one mode can't say both that it is leaving and that it may be down.
             (NodeMode::Removing, NodeMode::Draining) => {

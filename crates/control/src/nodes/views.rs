@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Node, Placed, Volume};
 use crate::failure::Result;
-use crate::members::{Fleet, Links, Targets, WriteOffs};
+use crate::members::{Fleet, Links, Targets};
 use crate::nodes::drives::Drives;
 use crate::nodes::stakes::Stakes;
 use crate::part::part;
@@ -40,7 +40,6 @@ part! {
         links: Arc<Links>,
         targets: Arc<Targets>,
         fleet: Arc<Fleet>,
-        write_offs: Arc<WriteOffs>,
         room: Arc<Room>,
         stakes: Arc<Stakes>,
         drives: Arc<Drives>,
@@ -170,8 +169,7 @@ impl NodeViews {
                 .fold(0, u64::saturating_add),
             drives: self.drives.reported(node),
             problems: self.removal_problems(node),
-            write_off: (self.write_offs.of(node.id()).map(|it| it.write_off))
-                .map(|it| api::WriteOff { id: it.id, what: it.what }),
+            write_off: self.drives.wanted_write_off(&node.name),
         }
     }
 

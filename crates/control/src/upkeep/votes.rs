@@ -16,6 +16,7 @@ use tokio::time::sleep;
 use crate::catalog::Catalog;
 use crate::catalog::rows::Node;
 use crate::failure::{Failure, Result, known};
+use crate::intent::Intent;
 use crate::members::{Fleet, Links, Registrar, Sighting, Wanted, WriteOffs};
 use crate::nodes::judge::{Awaited, Loss};
 use crate::nodes::losses::{Losses, READING_WAIT};
@@ -126,7 +127,13 @@ impl Votes {
     }
 
     /// Gives up the voters that a running node has lost, and that volumes now wait for.
-    pub async fn expel_lost(&self, name: &str, order: &api::ExpelLost) -> Result<api::Expelled> {
+    pub async fn expel_lost(
+        &self,
+        name: &str,
+        order: &api::ExpelLost,
+        intent: &Intent,
+    ) -> Result<api::Expelled> {
+        intent.check_cluster(&mut self.catalog.transaction()).await?;
         let node = known(self.fleet.roster().nodes.get(&NodeId::named(name)), "node", name)?.id();
         let is_accepted = |it: &AwaitedVoter| order.accept_data_loss || !it.may_have_last_copy;
         let told = self.tell(|it| it.is_lost && it.shard.node == node && is_accepted(it)).await;

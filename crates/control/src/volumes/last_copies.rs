@@ -10,6 +10,7 @@ use baton_proto::{Description, Outcome, Record};
 use crate::catalog::Catalog;
 use crate::catalog::rows::Volume;
 use crate::failure::{Failure, Result};
+use crate::intent::Intent;
 use crate::members::{Fleet, Targets};
 use crate::part::part;
 use crate::problems::list;
@@ -30,9 +31,15 @@ impl LastCopies {
     }
 
     /// The record names a placement or an origin, so one that comes late gives up nothing else.
-    pub async fn write_off(&self, name: &str, call: &api::VolumeWriteOff) -> Result<api::Volume> {
+    pub async fn write_off(
+        &self,
+        name: &str,
+        call: &api::VolumeWriteOff,
+        intent: &Intent,
+    ) -> Result<api::Volume> {
         let volume: Volume = self.catalog.known("volume", name).await?;
         let (record, plan) = self.stake(&volume, call.fill).await?;
+        intent.check_volume(&volume, None)?;
         let changed = || Failure::NoStake(volume.name.clone(), "what is at stake has changed");
         if call.stake.as_ref().is_some_and(|stake| *stake != plan.stake) {
             return Err(changed());

@@ -1,0 +1,34 @@
+# L909: a late schedule prunes backups
+
+## Status
+
+Fixed.
+
+## Who found it
+
+An independent tester.
+
+## How it showed
+
+A proxy held `backup schedule --keep-last 1` until its caller had given up, and had set a rule that keeps 100. The late call put the old rule back, and five of six backups were pruned.
+
+## Cause
+
+Setting a schedule took no guard. Nor did revoking, removing a node, `expel-lost`, or adding and removing a drive. With an old catalog, the command line approved a write-off without its id.
+
+## Fix
+
+A schedule is set only if it replaces the one that the call names. The calls on members and drives name the cluster's revision, which is the version that every change of the roster already draws. So the guard needs no new format.
+A change of a node's drives and the deletion of a schedule draw one too. Our client reads the guard, sends it, and after `changed` looks again, since its caller is then still waiting.
+
+A revision for each node would be refused less often, but needs a new version, and covers no host. A deadline would not have stopped a call that is three seconds late.
+
+Calls that lose no data have no guard: closing a remnant's export, withdrawing an invitation, and a drain. Nor has a rebuild of the catalog, which does nothing to a current one.
+
+## What it cost
+
+One or two more requests for each such command. After 16 refusals in a row the client sends the call unguarded, so that no stream of changes holds up a revocation.
+
+## Tests
+
+`a_late_schedule_spares_a_later_one_and_does_not_undo_a_deletion` and `a_late_call_on_a_member_or_a_drive_is_refused_once_the_cluster_has_changed`.
