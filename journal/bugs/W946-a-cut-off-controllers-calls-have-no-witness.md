@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed, but for the calls of recovery.
 
 ## Who found it
 
@@ -10,18 +10,23 @@ An independent tester.
 
 ## How it showed
 
-A controller that was cut off from the nodes confirmed three calls. It was then restored from a copy made just before. The calls were undone, and the old catalog passed for current.
+A controller that reached no node confirmed a host's maintenance, an undrain and a removal. Its machine was then restored from just before them. The calls were undone, and the catalog passed for current.
 
 ## Cause
 
-Nodes witness the catalog's changes, but a controller asks only those that it can reach (`control/src/recovery/witnesses.rs`).
+A call waited for its two witnesses only while two racks or zones were up, so that recovery would work with fewer.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+The calls that only the catalog records, and that no recovery needs, now get 503 unless as many domains are in reach as the cluster has, up to two. Those are drains, undrains, removals, maintenance, settings, a replacement of the authority, and the withdrawal of an invitation.
+The change is made all the same, so no way on is barred. A repeat confirms it.
 
-Require witnesses in as many failure domains as the roster has, up to two. Exempt the calls of recovery. One-rack clusters and the first `invite` must still work.
+Calls of recovery, such as an invitation or a salvage, are still confirmed without witnesses. After a restore, `catalog rebuild --force` covers those.
 
-## Test
+## What it cost
 
-The case [`cut_off_controller_has_no_witness`](../../crates/baton/tests/cases/cut_off_controller_has_no_witness.sh) is expected to fail.
+Those calls fail while all racks or zones but one are out of reach.
+
+## Tests
+
+`a_controller_that_reaches_one_rack_confirms_only_the_calls_that_recovery_needs`, and the case [`cut_off_controller_has_no_witness`](../../crates/baton/tests/cases/cut_off_controller_has_no_witness.sh).

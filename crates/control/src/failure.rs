@@ -423,6 +423,12 @@ pub enum Failure {
     )]
     Unwitnessed(String),
     #[error(
+        "the change is made, but this controller reaches nodes in too few racks or zones, so a restored \
+         catalog could undo it unnoticed. Repeat the call at another controller, or once one of these is \
+         back: {0}"
+    )]
+    NoWitnesses(String),
+    #[error(
         "node {0} is not used until a majority of the nodes has saved that it is a member: start \
          those that are down, or `baton cert revoke` those that are lost"
     )]
@@ -512,6 +518,7 @@ impl Failure {
             OtherSalvage(_) | Partial(_) | Untellable(_) => Code::Conflict,
             MayBeLeftOut => Code::Unavailable,
             HungUp | LogBlocked | Overtaken(..) | Unconfirmed | Unwitnessed(_) => Code::Unavailable,
+            NoWitnesses(_) => Code::Unavailable,
             NoRemnant(_) | RemnantInUse(_) => Code::Conflict,
             NoSecondNode(_) | Dormant(_) | InTransit(_) => Code::Unavailable,
             SourceSilent(..) | Rereading(..) => Code::Unavailable,

@@ -53,7 +53,7 @@ cases! {
     #[ignore = "a guest"] plain_guest_paused_unnamed { known_bug!("W945" fails with "nothing said so"); }
     #[ignore = "a guest"] why_misses_a_paused_guest { known_bug!("W945" fails with "and why says"); }
     #[ignore = "a guest"] top_counts_refused_writes { known_bug!("W945" fails with "but top shows"); }
-    #[ignore = "slow"] cut_off_controller_has_no_witness { known_bug!("W946" fails with "confirmed calls are undone"); }
+    #[ignore = "slow"] cut_off_controller_has_no_witness {}
     #[ignore = "slow"] migration_memory_is_not_changed {}
     #[ignore = "it waits for set times"] removal_counts_a_revoked_node {}
     #[ignore = "it waits for set times"] window_hidden_while_down { known_bug!("W948" fails with "names neither the drain" | "undrain says"); }

@@ -363,6 +363,22 @@ fn no_controller_confirms_a_call_that_two_racks_are_up_to_witness_and_do_not() {
     wait_until("a call was confirmed", || withdraw(&apis[0]).status == 204);
 }
 
+/// W946.
+#[test]
+fn a_controller_that_reaches_one_rack_confirms_only_the_calls_that_recovery_needs() {
+    let cluster = TestCluster::start();
+    let mark_host = || cluster.api.send("PATCH", "hosts/h1", r#"{"maintenance":true}"#);
+    kill(&cluster, &["n2", "n3"]);
+    wait_until("they were missed", || {
+        status(&cluster.api).nodes.iter().filter(|it| it.up).count() == 1
+    });
+    let answer = mark_host();
+    assert!(answer.status == 503 && answer.body.to_string().contains("n2"), "{answer:?}");
+    cluster.baton("invite n4 --as node").ok();
+    cluster.revive("n2");
+    wait_until("it was confirmed", || mark_host().status == 200);
+}
+
 /// W280. The call changes no log, and the power fails as soon as it is answered.
 #[test]
 fn a_restored_controller_waits_for_a_witness_of_its_last_call_though_most_nodes_are_up() {

@@ -32,6 +32,22 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A stranger can have a join's body held in memory, so it is far smaller than other calls'.
 const JOIN_BYTES_MAX: usize = 4096;
 
+/// The changes that only the catalog records, and that no recovery needs. They are not confirmed without
+/// their witnesses. Others need a volume's majority or the nodes', or else are needed most in an outage.
+const CAN_WAIT: &[&str] = &[
+    "/v1/authority/replace",
+    "/v1/hosts/{name}",
+    "/v1/invitations/{name}",
+    "/v1/nodes/{name}/drain",
+    "/v1/nodes/{name}/remove",
+    "/v1/nodes/{name}/undrain",
+    "/v1/racks/{name}/drain",
+    "/v1/racks/{name}/undrain",
+    "/v1/upkeep",
+    "/v1/zones/{name}/drain",
+    "/v1/zones/{name}/undrain",
+];
+
 pub struct Gate {
     metrics: Arc<Metrics>,
     witnesses: Arc<Witnesses>,
@@ -135,6 +151,8 @@ impl Gate {
             let _turn = self.reports.enter().await?;
             return Ok(next.run(request).await);
         }
+        let route = request.extensions().get::<MatchedPath>().map(MatchedPath::as_str);
+        let can_wait = route.is_some_and(|it| CAN_WAIT.contains(&it));
         let query = request.uri().query().map(str::to_owned);
         let (caller, _wanted) = Socket::caller_of(&mut request);
         // In a task of its own, so that a caller can't keep a change out of the log by hanging up.
@@ -151,7 +169,12 @@ impl Gate {
             let status = response.status().as_u16();
             tracing::info!(target: "audit", who = admin, %method, path, query, body = &*body, status);
             if response.status().is_success() {
+                // Nodes may come or go while the others are asked.
+                let before = self.witnesses.check_in_reach();
                 self.witnesses.confirm(mark, ANSWER_MAX.saturating_sub(began.elapsed())).await?;
+                if can_wait {
+                    before.and_then(|()| self.witnesses.check_in_reach())?;
+                }
             }
             Ok(response)
         });

@@ -1,7 +1,7 @@
 //! Has nodes flush the catalog's mark, so that no catalog from before a call can pass for current after it.
 //!
 //! A controller that may be restored waits for all domains but one, and so hears one of a call's two witnesses.
-//! A call fails for want of them only while two domains are up, since calls are needed most when fewer are.
+//! While fewer than two domains are up, only the calls that can wait fail for want of them. Recovery needs the rest.
 //! A domain is a zone if volumes are kept in three, and otherwise a rack.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -79,6 +79,20 @@ impl Witnesses {
         }
         self.missed.lock().clone_from(&missed);
         missed.is_empty().then_some(()).ok_or_else(|| Failure::Unwitnessed(list(&missed)))
+    }
+
+    /// For a call that only the catalog records, and that no recovery needs. It fails unless as many
+    /// domains are up as the cluster has, up to two.
+    pub fn check_in_reach(&self) -> Result<()> {
+        let (roster, up) = (self.fleet.roster(), self.candidates());
+        let all = Vec::from_iter(roster.nodes_in_use().filter(|it| !roster.is_revoked(it)));
+        let domains = BTreeSet::from_iter(all.iter().map(|it| roster.domain_name(it)));
+        if self.mark().is_none() || domains_of(&up) >= WITNESS_DOMAINS.min(domains.len()) {
+            return Ok(());
+        }
+        let away =
+            all.iter().filter(|node| up.iter().all(|it| it.domain != roster.domain_name(node)));
+        Err(Failure::NoWitnesses(list(&Vec::from_iter(away.map(|it| it.name.clone())))))
     }
 
     /// For upkeep, which has nobody to answer and must go on.
