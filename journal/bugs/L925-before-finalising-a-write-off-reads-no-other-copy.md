@@ -18,7 +18,7 @@ The command that has a copy read through came with version 21. Below that, the a
 
 ## Fix
 
-At version 20 no write-off of a node with volumes is approved by itself. `status` names the two ways on: finalise, or approve it.
+At version 20 no write-off of a node with volumes is approved by itself. `status` says so, and gives the command that approves it. Finalising ends the wait too, but is refused while a node can't start.
 Reading by fetches was not built, since a controller has no path for data, and a fetch reads only one snapshot's view.
 
 An operator's revocation, expulsion or join at version 20 still reads no other copy.

@@ -77,6 +77,9 @@ fn with_a_remnant_on_n3() -> TestCluster {
     revive(&cluster, &["n1", "n2"]);
     cluster.baton(&format!("volume salvage db {FLAG}")).ok();
     api.wait_healthy("db");
+    // A controller looks at what each node holds at its start, and then only seldom.
+    kill(&cluster, &["c1"]);
+    cluster.revive("c1");
     wait_until_only_its_own_loss_counts(&cluster, "n3");
     wait_until("the record of the remnant was deposited", || {
         let folder = cluster.process("n1").entry().data.join("deposits");
@@ -134,10 +137,11 @@ fn no_drive_is_written_off_unasked_at_a_version_that_cannot_read_the_other_copie
     cluster.process("n3").start().unwrap();
     wait_until("the status named the way on", || {
         assert!(!is_up(), "the drive was written off");
-        cluster.baton("status").stdout.contains("which lets nodes read copies through")
+        cluster.baton("status").stdout.contains("Until the upgrade is finalised")
     });
-    cluster.baton("upgrade finalise").ok();
+    cluster.baton(&format!("node drive write-off n3 {FLAG}")).ok();
     wait_until("the drive was written off", is_up);
+    assert_eq!(first_byte(uri), 7);
 }
 
 /// W947.

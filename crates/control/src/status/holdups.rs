@@ -113,16 +113,16 @@ impl Holdups {
             };
             let next = match or_else(must_wait, || None).await {
                 Some(true) => {
-                    "Finalise the upgrade (`baton upgrade finalise`), which lets nodes read copies through. The write-off"
+                    "Bring back its drives if you can. Until the upgrade is finalised, the other \
+                     copies of its volumes can't be"
                 }
-                _ => "Nothing: that",
+                _ => "Nothing: that follows once the other copies of its volumes have been",
             };
             return warning(
                 format!("node {name} waits to write off {what}"),
                 format!(
-                    "{next} follows once the other copies of its volumes have been read, in case \
-                     they have rotted. `baton node drive write-off {name} --accept-data-loss` ends the \
-                     wait, and loses any block that has rotted in both."
+                    "{next} read, in case they have rotted. `baton node drive write-off {name} \
+                     --accept-data-loss` ends the wait, and loses any block that has rotted in both."
                 ),
             );
         }
