@@ -366,7 +366,8 @@ pub enum Failure {
     )]
     StuckNodes(String),
     #[error(
-        "between them, the disks of {0} may have the last copies of some writes. Bring those nodes \
+        "between them, the disks of {0} may have the last copies of some writes, a remnant, or a vote \
+         that a volume needs. Bring those nodes \
          back if you can. To give up that data, set accept_data_loss (--accept-data-loss); with \
          `dry_run` (--dry-run) that first says what is left. If the other copies are only being \
          checked for rot, a later call needs no such word"

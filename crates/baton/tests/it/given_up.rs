@@ -106,7 +106,7 @@ fn a_rebuild_gives_up_no_remnant_unasked_with_a_node_or_a_drive() {
     fs::rename(drive, &away).and_then(|()| fs::create_dir(drive)).unwrap();
     cluster.process("n3").start().unwrap();
     wait_until("the rebuild was refused for the drive", || {
-        let answer = api.post("catalog/rebuild", json!({}));
+        let answer = api.send("POST", "catalog/rebuild", "{}");
         assert_ne!(answer.status, 200, "the remnant is forgotten");
         answer.body.to_string().contains("a drive that n3 can't read")
     });
