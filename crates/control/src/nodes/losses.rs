@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use baton_api as api;
 use baton_plan::release::Evidence;
-use baton_proto::{DiskId, NodeId, ShardId, State, VolumeId};
+use baton_proto::admin::{Command, Done};
+use baton_proto::{DiskId, NodeId, Party, ShardId, State, VolumeId};
 use futures_util::future::join_all;
 
 use crate::catalog::Catalog;
 use crate::catalog::rows::Node;
-use crate::deletions::Deletions;
 use crate::failure::{Failure, Result, known};
 use crate::members::{Fleet, Links, Targets, Versions};
 use crate::nodes::judge::{Judge, Loss, Records};
@@ -31,7 +31,6 @@ part! {
         fleet: Arc<Fleet>,
         versions: Arc<Versions>,
         stakes: Arc<Stakes>,
-        deletions: Arc<Deletions>,
     }
 }
 
@@ -76,8 +75,10 @@ impl Losses {
         let if_left = async |stake: &Stake| {
             let others = judge.find(stake, &witnesses, Evidence::Known).await.others;
             let (shard, voters) = others.sure_voter()?;
-            let held = self.deletions.held(shard, stake.id).await.ok()?;
-            let state = held.into_iter().find(|it| !it.is_remnant)?.state;
+            let question = Command::HeldCopies { after: VolumeId(stake.id.0.saturating_sub(1)) };
+            let answer = self.links.command_if_alive(Party::Shard(shard), question).await;
+            let Done::HeldCopies(held) = answer?.ok()? else { return None };
+            let state = held.into_iter().find(|it| it.volume == stake.id && !it.is_remnant)?.state;
             let is_former = |id| {
                 state.members.iter().any(|it| it.id == id && disks.contains(&(former, it.disk)))
             };

@@ -90,11 +90,8 @@ mod tests {
 
     use super::*;
     use crate::catalog::rows::RosterVersion;
-    use crate::deletions::Deletions;
     use crate::failure::CONTENDED;
     use crate::members::{Fleet, Links, Registrar, Targets, Versions};
-    use crate::recovery::Continuity;
-    use crate::recovery::v18::OldRebuilds;
 
     /// L180.
     #[tokio::test(flavor = "multi_thread")]
@@ -123,12 +120,8 @@ mod tests {
             (Arc::new(Targets::new(links.clone())), Stakes::new(&catalog, &fleet, &registrar));
         let drives = Drives::new(&catalog, &links, &fleet, &write_offs);
         let version = baton_daemon::ClusterVersion::new(Version::NEWEST, Vec::new());
-        let continuity = Arc::new(Continuity::new(&catalog, links.clone(), version.clone()));
-        let old_rebuilds = OldRebuilds::new(&catalog, &fleet, &continuity);
-        let deletions = Deletions::new(&catalog, &links, &targets, &fleet, &old_rebuilds);
         let versions = Versions::new("c1", version, catalog.clone(), links.clone(), fleet.clone());
-        let losses =
-            Losses::new(&catalog, &links, &targets, &fleet, &versions.into(), &stakes, &deletions);
+        let losses = Losses::new(&catalog, &links, &targets, &fleet, &versions.into(), &stakes);
         let approvals = Approvals::new(&catalog, &write_offs, &stakes, &drives, &losses);
         let mut join = catalog.transaction();
         let row = serde_json::json!({
