@@ -151,9 +151,7 @@ impl ClusterVerb {
                 };
                 out.one(await_drain(api, out, node, timeout).await?)
             }
-            Self::Undrain { name, timeout } => {
-                out.one(await_catch_up(api, out, api.undrain_node(&name).await?, timeout).await?)
-            }
+            Self::Undrain { name, timeout } => out.one(undrain(api, out, &name, timeout).await?),
             Self::Remove { name, timeout } => {
                 let node = api.remove_node(&name).await?;
                 let wait = Wait { doing: "removing", unit: "replicas", timeout_s: timeout };
@@ -162,6 +160,21 @@ impl ClusterVerb {
                 out.one(wait.watch(api, out, node, left).await?)
             }
         }
+    }
+}
+
+/// While most nodes are away, an undrain takes effect unconfirmed. It is repeated once volumes have caught up.
+async fn undrain(api: &Client, out: Output, name: &str, timeout_s: u64) -> Result<Node, Error> {
+    let error = match api.undrain_node(name).await {
+        Err(error) if error.code() == Some(Code::Unavailable) => error,
+        node => return await_catch_up(api, out, node?, timeout_s).await,
+    };
+    match api.node(name).await {
+        Ok(node) if node.mode == NodeMode::Active => {
+            await_catch_up(api, out, node, timeout_s).await?;
+            Ok(api.undrain_node(name).await?)
+        }
+        _ => Err(error.into()),
     }
 }
 
