@@ -19,6 +19,7 @@ test_packages=(
     etcd-client etcd-server                           # several controllers
     git                                               # the upgrade tests' older build
     btrfs-progs xfsprogs                              # file systems that differ when full
+    dmsetup                                           # a mapping on top of a block device
     fuse3                                             # a disk that loses power
     iproute2 nftables                                 # a port with the wrong MTU
     python3 python3-venv                              # the independent check, and its linters
@@ -36,7 +37,7 @@ compare_packages=(
     busybox-static ceph-common ceph-mgr ceph-mon ceph-osd fio python3 qemu-block-extra qemu-system-x86 qemu-utils
 )
 
-# The tests look for their guest's kernel here.
+# The tests look for their guest's kernel here. Those of block devices also use a newer one, in a folder within.
 kernel_dir=${XDG_CACHE_HOME:-$HOME/.cache}/baton/guest-kernel
 
 python_linters=(ruff==0.17.9 mypy==2.5.0)
@@ -122,19 +123,24 @@ install_packages() {
     without_services apt_get install "${options[@]}" "${missing[@]}" >/dev/null
 }
 
-# Unpacked, not installed: the machine's own boot loader must not hear of it.
-fetch_guest_kernel() {
-    local package
-    [[ -e $kernel_dir/vmlinuz && -e $kernel_dir/loop.ko ]] && return
+# fetch_kernel METAPACKAGE FOLDER. Unpacked, not installed: the machine's own boot loader must not hear of it.
+fetch_kernel() {
+    local package unpacked=$scratch/$1
+    [[ -e $2/vmlinuz && -e $2/dm-mod.ko ]] && return
     update_lists
-    package=$(LC_ALL=C apt-cache depends linux-image-cloud-amd64 | awk '/Depends:/ { print $2 }')
-    say "unpacking $package into $kernel_dir"
+    package=$(LC_ALL=C apt-cache depends "$1" | awk '/Depends:/ { print $2 }')
+    [[ -n $package ]] || fail "apt does not know $1; is Debian's security archive among its sources?"
+    say "unpacking $package into $2"
     (cd "$scratch" && apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$package")
-    dpkg-deb -x "$scratch"/linux-image-*.deb "$scratch/kernel"
-    mkdir -p "$kernel_dir"
-    find "$scratch/kernel" \( -name 'virtio*.ko' -o -name nbd.ko -o -name loop.ko \) -exec cp -t "$kernel_dir" {} +
-    cp "$scratch"/kernel/boot/vmlinuz-* "$kernel_dir/vmlinuz"
+    dpkg-deb -x "$scratch"/linux-image-*.deb "$unpacked"
+    rm "$scratch"/linux-image-*.deb
+    mkdir -p "$2"
+    find "$unpacked" -regextype egrep -regex '.*/(virtio[^/]*|nbd|loop|dm-mod)\.ko(\.xz)?' -exec cp -t "$2" {} +
+    find "$2" -maxdepth 1 -name '*.xz' -exec busybox unxz -f {} +
+    cp "$unpacked"/boot/vmlinuz-* "$2/vmlinuz"
 }
+
+fetch_guest_kernel() { fetch_kernel linux-image-cloud-amd64 "$kernel_dir"; }
 
 install_rust_tools() {
     cargo fmt --version &>/dev/null || rustup component add rustfmt
@@ -205,6 +211,7 @@ deny) cargo deny --version &>/dev/null || cargo install --locked cargo-deny ;;
 test)
     install_packages "${build_packages[@]}" "${package_packages[@]}" "${demo_packages[@]}" "${test_packages[@]}"
     fetch_guest_kernel
+    fetch_kernel linux-image-6.12-cloud-amd64 "$kernel_dir/6.12"
     install_rust_tools
     install_python_linters
     install_s3_server

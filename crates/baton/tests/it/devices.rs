@@ -1,7 +1,7 @@
 //! Exports as kernel block devices. That needs root and the nbd module, so it is tried in a guest.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crate::guest::{KERNEL_ARGUMENTS, kernel_folder};
@@ -11,14 +11,41 @@ use crate::harness::{BATON, Ran, run, temporary_folder};
 const GUEST_SECONDS_MAX: u32 = 240;
 const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/it/guest");
 
+/// Debian 12 has both, and their nbd drivers differ.
+#[derive(Clone, Copy)]
+pub enum Linux {
+    V6_1,
+    V6_12,
+}
+
+impl Linux {
+    fn folder(self) -> PathBuf {
+        match self {
+            Self::V6_1 => kernel_folder(),
+            Self::V6_12 => kernel_folder().join("6.12"),
+        }
+    }
+}
+
 /// The steps are in `guest/hypervisor.sh`.
 #[test]
 fn a_device_outlives_its_agent_and_ends_with_its_export() {
-    run_in_guest("hypervisor.sh", &[], GUEST_SECONDS_MAX);
+    run_in_guest(Linux::V6_1, "hypervisor.sh", &[], GUEST_SECONDS_MAX);
+}
+
+#[test]
+fn a_device_outlives_its_agent_and_ends_with_its_export_on_a_newer_kernel() {
+    run_in_guest(Linux::V6_12, "hypervisor.sh", &[], GUEST_SECONDS_MAX);
+}
+
+/// L919.
+#[test]
+fn a_link_that_is_pointed_at_a_mapping_stays_so_while_that_lasts() {
+    run_in_guest(Linux::V6_1, "mapping.sh", &["dmsetup"], GUEST_SECONDS_MAX);
 }
 
 /// The guest has busybox, `baton` and a mock of libvirt, and these of the machine's programs in `/usr/bin`.
-pub fn run_in_guest(script: &str, programs: &[&str], seconds_max: u32) {
+pub fn run_in_guest(linux: Linux, script: &str, programs: &[&str], seconds_max: u32) {
     let dir = temporary_folder();
     let (root, initrd) = (dir.path().join("root"), dir.path().join("initrd"));
     let add = |from: &Path, to: &str| {
@@ -29,7 +56,9 @@ pub fn run_in_guest(script: &str, programs: &[&str], seconds_max: u32) {
     add(Path::new("/bin/busybox"), "bin/busybox");
     add(&Path::new(SOURCES).join(script), "init");
     add(&Path::new(SOURCES).join("machine.sh"), "machine.sh");
-    ["nbd.ko", "loop.ko"].iter().for_each(|module| add(&kernel_folder().join(module), module));
+    for module in ["nbd.ko", "loop.ko", "dm-mod.ko"] {
+        add(&linux.folder().join(module), module);
+    }
     run(&format!("strip -o {}/bin/baton {BATON}", root.display())).ok();
     let mut linked = BATON.to_owned();
     for program in programs {
@@ -54,7 +83,7 @@ pub fn run_in_guest(script: &str, programs: &[&str], seconds_max: u32) {
     let qemu = format!(
         "{seconds_max} qemu-system-x86_64 -accel tcg -cpu max -smp 2 -m 2048 -nodefaults \
          -display none -no-reboot -serial stdio -kernel {} -initrd {} -append",
-        kernel_folder().join("vmlinuz").display(),
+        linux.folder().join("vmlinuz").display(),
         initrd.display()
     );
     let console =

@@ -58,10 +58,24 @@ impl Index {
         Ok(sectors.trim_end().parse::<u64>().map_err(failure)? * SYSFS_SECTOR_BYTES)
     }
 
+    /// The names of the device mapper's devices on top of it. Any other holder's is empty.
+    pub fn mappings(self) -> io::Result<Vec<String>> {
+        let name = |holder: io::Result<fs::DirEntry>| {
+            let name = fs::read_to_string(holder?.path().join("dm/name")).unwrap_or_default();
+            Ok(name.trim_end().to_owned())
+        };
+        fs::read_dir(format!("/sys/block/nbd{}/holders", self.0))?.map(name).collect()
+    }
+
     pub fn resend_promptly(self) -> io::Result<()> {
         let setting = format!("/sys/block/nbd{}/queue/io_timeout", self.0);
         fs::write(setting, RESEND_INTERVAL.as_millis().to_string())
     }
+}
+
+/// Whether it is the [path](Index::path) of some index.
+pub fn is_device(path: &Path) -> bool {
+    path.to_str().is_some_and(|it| it.starts_with("/dev/nbd"))
 }
 
 /// The devices that are in use, by the backend that each was connected with.

@@ -12,10 +12,10 @@
 //! These calls wait for the kernel, which may be waiting for the agent. So they have their own thread.
 
 mod kernel;
+mod links;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::os::unix::fs::symlink;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
@@ -25,7 +25,7 @@ use baton_core::agent::DiskKey;
 use baton_nbd_client::Client;
 use baton_proto::admin::{CommandError, Done, Export};
 use baton_proto::{Generation, Time};
-use tracing::{info, warn};
+use tracing::warn;
 
 use self::kernel::{Index, Kernel};
 use crate::sockets::Sockets;
@@ -185,7 +185,7 @@ struct Keeper {
     /// Once for each order.
     renewals: Vec<Generation>,
     /// The backends of devices that a renewal has disconnected, and that somebody still has open. They get no
-    /// successors yet, since nothing would tell two devices of one backend apart. Each has a [mark](mark_of).
+    /// successors yet, since nothing would tell two devices of one backend apart. Each has a [mark](links::retire).
     retired: BTreeSet<PathBuf>,
     held: Vec<Generation>,
     /// Why a device that is wanted can't be used.
@@ -269,9 +269,7 @@ impl Keeper {
             if self.sockets.generation_at(&link) == Some(generation)
                 && !self.retired.contains(&link)
             {
-                if link.is_symlink() {
-                    fs::rename(&link, mark_of(&link))?;
-                }
+                links::retire(&link, index)?;
                 self.kernel.disconnect(index)?;
                 self.retired.insert(link);
             }
@@ -302,33 +300,23 @@ impl Keeper {
         let mut devices = kernel::devices()?;
         for (link, index) in &devices {
             // An earlier run has retired it, and may have ended before the disconnect.
-            if !self.retired.contains(link) && mark_of(link).is_symlink() {
+            if !self.retired.contains(link) && links::is_retired(link) {
                 self.kernel.disconnect(*index)?;
                 self.retired.insert(link.clone());
             }
         }
         self.retired.retain(|link| devices.remove(link).is_some());
-        // In case it has been removed. If that fails, so does the reading below.
-        fs::create_dir(self.sockets.links()).ok();
-        let device = |disk: &Disk| devices.get(&self.link(disk)).copied();
+        let ended = |disk: &Disk| Some((disk.clone(), devices.remove(&self.link(disk))?));
+        let ended = Vec::from_iter(self.ended.iter().filter_map(ended));
         // First, since a stale link could lead to the device that is connected next.
-        let ended: BTreeSet<_> = self.ended.iter().map(|disk| self.link(disk)).collect();
-        let marks: BTreeSet<_> = self.retired.iter().map(|link| mark_of(link)).collect();
-        for link in fs::read_dir(self.sockets.links())? {
-            let link = link?.path();
-            let is_right = devices.get(&link).map(|it| it.path()) == fs::read_link(&link).ok()
-                || marks.contains(&link);
-            if !is_right || ended.contains(&link) {
-                fs::remove_file(link)?;
-            }
-        }
-        let is_left = |disk: &&Disk| {
-            let result = device(disk).map_or(Ok(()), |index| self.kernel.disconnect(index));
+        links::remove_all_but(&self.sockets.links(), &devices, &self.retired)?;
+        let is_left = |(disk, index): &(Disk, Index)| {
+            let result = self.kernel.disconnect(*index);
             result.inspect_err(|error| warn!(?disk, %error, "can't remove a device")).is_err()
         };
-        let left = self.ended.iter().filter(is_left).cloned().collect();
+        let left = ended.into_iter().filter(is_left).map(|it| it.0).collect();
         let problem = |disk: &Disk| {
-            let error = self.serve(disk, device(disk)).err()?.to_string();
+            let error = self.serve(disk, devices.get(&self.link(disk)).copied()).err()?.to_string();
             if self.problems.get(disk) != Some(&error) {
                 warn!(?disk, error, "can't serve a device");
             }
@@ -358,8 +346,7 @@ impl Keeper {
         };
         if !link.is_symlink() {
             index.resend_promptly()?;
-            symlink(index.path(), &link)?;
-            info!(link = %link.display(), device = %index.path().display(), "presenting");
+            links::make(&link, index)?;
         }
         // Last, since the requests that it waits for need the connection.
         if index.size_bytes()? != size_bytes {
@@ -376,18 +363,13 @@ impl Keeper {
     }
 }
 
-/// What a retired device's link is renamed to, so that the agent's next run offers it no connection either.
-/// Linux before 6.14 may take that, and then send what the dead guest had left in its cache.
-fn mark_of(link: &Path) -> PathBuf {
-    link.with_file_name(format!("retired.{}", link.file_name().unwrap_or_default().display()))
-}
-
 /// Another process does it. A thread that waited for the device could not be ended, so after a crash it would
 /// keep this agent's sockets from the next, which alone could serve it.
 fn sync_aside(link: PathBuf, then: impl FnOnce() + Send + 'static) {
     thread::spawn(move || {
-        if link.is_symlink() {
-            let ran = Command::new("sync").arg(&link).output();
+        // The link may lead to a mapping, which the agent may not open.
+        if let Some(index) = kernel::devices().unwrap_or_default().get(&link) {
+            let ran = Command::new("sync").arg(index.path()).output();
             if !ran.as_ref().is_ok_and(|it| it.status.success()) {
                 warn!(link = %link.display(), ?ran, "can't sync a device that is being detached");
             }

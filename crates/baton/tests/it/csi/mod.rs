@@ -328,5 +328,5 @@ fn the_node_plug_in_stages_and_publishes_real_devices() {
     // Its whole cluster shares two emulated cores, and can't start if those are starved.
     outrank_other_work();
     let programs = ["curl", "mount", "umount", "losetup", "mkfs.ext4", "resize2fs"];
-    crate::devices::run_in_guest("kubelet.sh", &programs, 450);
+    crate::devices::run_in_guest(crate::devices::Linux::V6_1, "kubelet.sh", &programs, 450);
 }

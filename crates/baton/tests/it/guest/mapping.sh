@@ -1,0 +1,52 @@
+#!/bin/busybox sh
+# The only program of a guest that uses a device as os-brick does for an encrypted volume. Its mapping
+# skips a header, and encrypts nothing.
+. /machine.sh
+insmod /dm-mod.ko
+export PATH=/bin:/usr/bin DM_DISABLE_UDEV=1
+crash h1
+echo 'devices = true' >>"$(config h1)"
+start h1
+
+# The agent looks over all of its links before it answers.
+connect() { baton attachment connect vm "$1" it --host h1 --device --dir /cluster --retry-for 120; }
+leads_to() { [ "$(connect a)" = "$a" ] && [ "$(readlink "$a")" = "$1" ]; }
+for volume in a b; do baton volume create $volume --size 64M --dir /cluster --retry-for 120; done
+a=$(connect a) b=$(connect b)
+device=$(readlink "$a") name=crypt-${a##*/}
+
+echo "What is written through the link goes through the mapping, whatever the agent does meanwhile"
+put "$a" 0
+dmsetup create "$name" --table "0 8192 linear $device 2048"
+ln -s "/dev/mapper/$name" "${a%/*}/CuTemporary"
+leads_to "$device"
+mv "${a%/*}/CuTemporary" "$a"
+leads_to "/dev/mapper/$name"
+baton host restart --config "$(config h1)"
+leads_to "/dev/mapper/$name"
+crash h1; start h1
+leads_to "/dev/mapper/$name"
+dd if=/dev/zero of="$a" bs=64k count=1 oflag=direct conv=notrunc status=none
+has "$device" 0
+
+echo "It stays though the mapping is not in the agent's /dev"
+mv /dev/mapper /dev/hidden
+leads_to "/dev/mapper/$name"
+mv /dev/hidden /dev/mapper
+
+echo "A link that is lost, or leads to another volume, is led to the mapping again"
+rm "$a"
+leads_to "/dev/mapper/$name"
+ln -sf "$(readlink "$b")" "$a"
+leads_to "/dev/mapper/$name"
+
+echo "Once the mapping is closed, the link leads to the device"
+dmsetup remove "$name"
+leads_to "$device"
+
+echo "A link to a mapping ends with its export"
+dmsetup create "$name" --table "0 8192 linear $device 2048"
+ln -sf "/dev/mapper/$name" "$a"
+baton attachment disconnect a it --dir /cluster --retry-for 120
+wait_until test ! -L "$a"
+pass
