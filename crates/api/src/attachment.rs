@@ -8,6 +8,13 @@ use utoipa::ToSchema;
 
 use crate::words;
 
+/// With the value `true`, a detach gives its host's last writes no extra time. It is no query parameter, since
+/// older controllers would refuse that, and they never give any.
+pub const FORCE_HEADER: &str = "baton-force";
+/// Ends the reason of a detach, in its volume's history, if the wait for those writes was given up.
+pub const LAST_WRITES_UNCONFIRMED: &str =
+    "its host did not confirm that its last writes were saved, so those may be lost";
+
 /// The most disks in one attachment.
 pub const DISKS_MAX: usize = 32;
 

@@ -84,6 +84,7 @@ pub struct Client {
     token: String,
     patience: Duration,
     meant: Meant,
+    is_forcing: bool,
 }
 
 impl Client {
@@ -114,7 +115,15 @@ impl Client {
             .expect("these settings are valid");
         let apis = apis.iter().map(|api| api.trim_end_matches('/').to_owned()).collect();
         let (patience, meant) = (Duration::ZERO, Meant::default());
-        Self { http, apis, turns: Arc::default(), token: token.into(), patience, meant }
+        Self {
+            http,
+            apis,
+            turns: Arc::default(),
+            token: token.into(),
+            patience,
+            meant,
+            is_forcing: false,
+        }
     }
 
     /// Repeats each call that fails as retryable, or gets no answer, for up to this long. Without
@@ -137,6 +146,12 @@ impl Client {
     #[must_use]
     pub fn meaning(&self, meant: Meant) -> Self {
         Self { meant, ..self.clone() }
+    }
+
+    /// For one detach: see [`FORCE_HEADER`](crate::FORCE_HEADER).
+    #[must_use]
+    pub fn forcing(self, is_forcing: bool) -> Self {
+        Self { is_forcing, ..self }
     }
 
     /// Turns to a controller that answers promptly, which a frozen one would not for a long time.
@@ -759,7 +774,10 @@ impl Client {
     ) -> Result<Response, Error> {
         let turns = self.turns.load(Relaxed);
         let url = format!("{}/v1/{path}", self.apis[turns % self.apis.len()]);
-        let request = fill(self.http.request(method.clone(), url).bearer_auth(&self.token));
+        let mut request = fill(self.http.request(method.clone(), url).bearer_auth(&self.token));
+        if self.is_forcing {
+            request = request.header(crate::FORCE_HEADER, "true");
+        }
         let result = match request.query(&self.meant).send().await {
             Ok(response) if response.status().is_success() => return Ok(response),
             Ok(response) => response.json().await,

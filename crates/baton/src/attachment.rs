@@ -69,7 +69,8 @@ enum Verb {
     #[command(alias = "rm")]
     Delete {
         name: String,
-        /// Go ahead though a disk is being written. Its guest then gets I/O errors until it is restarted
+        /// Go ahead though a disk is being written. Its guest then gets I/O errors until it is restarted,
+        /// and what its host has buffered gets at most 20 s to be saved
         #[arg(long)]
         force: bool,
     },
@@ -79,7 +80,7 @@ enum Verb {
     RemoveDisk {
         name: String,
         volume: String,
-        /// Go ahead though it is being written
+        /// Go ahead though it is being written. What its host has buffered gets at most 20 s to be saved
         #[arg(long)]
         force: bool,
     },
@@ -132,7 +133,8 @@ impl Verb {
                     if !force {
                         check_unwritten(api, &name, &attachment.volumes).await?;
                     }
-                    api.meaning(attachment.meant()).detach(&name).await?;
+                    api.meaning(attachment.meant()).forcing(force).detach(&name).await?;
+                    warn_of_lost_writes(api, &attachment.volumes).await;
                 }
                 out.done(format!("{name} is detached"))
             }
@@ -144,7 +146,9 @@ impl Verb {
                 if !force {
                     check_unwritten(api, &name, std::slice::from_ref(&volume)).await?;
                 }
-                out.show(&api.meaning(meant).remove_disk(&name, &volume).await?, describe)
+                let rest = api.meaning(meant).forcing(force).remove_disk(&name, &volume).await?;
+                warn_of_lost_writes(api, &[volume]).await;
+                out.show(&rest, describe)
             }
             Self::Connect { name, volume, connection, host, device, no_hold_writes } => {
                 let hold_writes = no_hold_writes.then_some(false);
@@ -155,6 +159,7 @@ impl Verb {
             }
             Self::Disconnect { volume, connection } => {
                 disconnect(api, &volume, &connection).await?;
+                warn_of_lost_writes(api, std::slice::from_ref(&volume)).await;
                 out.done(format!("{volume} has no connection {connection}"))
             }
         }
@@ -173,6 +178,19 @@ async fn check_unwritten(api: &Client, vm: &str, volumes: &[String]) -> Result<(
              add --force",
             written.volumes.join(", ")
         ))),
+    }
+}
+
+/// The detach is done, so it does not fail for want of a history.
+async fn warn_of_lost_writes(api: &Client, volumes: &[String]) {
+    for volume in volumes {
+        let events = api.history(volume).await.map(|it| it.events).unwrap_or_default();
+        let last = events.iter().rfind(|it| it.change == baton_api::Change::Owner);
+        if let Some(last) =
+            last.filter(|it| it.reason.ends_with(baton_api::LAST_WRITES_UNCONFIRMED))
+        {
+            eprintln!("warning: {volume} was {}", last.reason);
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use crate::attachments::connections::Connections;
 use crate::attachments::disks::Disks;
 use crate::attachments::exports::Exports;
 use crate::attachments::holds::MigrationHolds;
+use crate::attachments::last_writes::LastWrites;
 use crate::attachments::migrations::Migrations;
 use crate::attachments::writes::WriteWatches;
 use crate::backups::deposits::Deposits;
@@ -143,7 +144,8 @@ impl Controller {
         let numbers = Numbers::new(&catalog, &fleet);
         let room = Room::new(&catalog, &links, &targets, &fleet, &upkeep);
 
-        let hosts = Hosts::new(&catalog, &links, &fleet, &registrar, &versions);
+        let last_writes = LastWrites::new(&catalog, &links, &targets, &fleet);
+        let hosts = Hosts::new(&catalog, &links, &fleet, &registrar, &versions, &last_writes);
         let old_rebuilds = OldRebuilds::new(&catalog, &fleet, &continuity);
         let deletions = Deletions::new(&catalog, &links, &targets, &fleet, &old_rebuilds);
         let deposits = Deposits::new(&catalog, &links);

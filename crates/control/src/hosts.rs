@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use baton_api::{self as api, Page, Paging};
 use baton_proto::admin::{Command, CommandError, Done, Export};
-use baton_proto::limits::SILENCE;
-use baton_proto::{Grant, HostId, Identity, Party, Role, Version, VolumeId};
-use futures_util::future::join_all;
+use baton_proto::{Grant, HostId, Identity, Party, Role, Version};
 
 use crate::attachments::last_writes::LastWrites;
 use crate::catalog::Catalog;
@@ -38,9 +36,7 @@ part! {
         fleet: Arc<Fleet>,
         registrar: Arc<Registrar>,
         versions: Arc<Versions>,
-    }
-    owns {
-        last_writes: LastWrites,
+        last_writes: Arc<LastWrites>,
     }
 }
 
@@ -131,7 +127,10 @@ impl Hosts {
         let command = Command::Device { generation: grant.generation, volume: volume.to_owned() };
         let answer = self.links.command(Party::Host(grant.host), command);
         match tokio::time::timeout(HOST_TIMEOUT, answer).await.ok().flatten() {
-            Some(Ok(Done::Device { path })) => Ok(path),
+            Some(Ok(Done::Device { path })) => {
+                self.last_writes.note_device(grant.host);
+                Ok(path)
+            }
             Some(Err(CommandError::Unsupported)) => Err(Failure::NoDevices(name())),
             Some(Err(error)) => Err(Failure::Command(name(), error)),
             _ => Err(Failure::Silent(name())),
@@ -141,42 +140,11 @@ impl Hosts {
     /// A client may disconnect without waiting for its writes, and a fence would cut those short. So
     /// would an export that lacks their disk. This must come before either.
     pub async fn finish_writes(&self, host: &str, leaving: &[Disk]) {
-        let keys = Vec::from_iter(leaving.iter().map(|it| (it.id, it.generation)));
-        self.last_writes.wait(&keys, self.await_writes(host, leaving)).await;
+        self.last_writes.wait(HostId::named(host), leaving).await;
     }
 
-    /// The volume's fence is committed.
-    pub fn forget_last_writes(&self, volume: VolumeId) {
-        self.last_writes.forget(volume);
-    }
-
-    /// It waits for as long as the host lives. An agent's successor has its writes, so that is asked anew.
-    async fn await_writes(&self, host: &str, disks: &[Disk]) {
-        let host = Party::Host(HostId::named(host));
-        self.fleet.await_dialling(|| !self.links.is_up(host)).await;
-        while self.links.await_successor(host).await && self.is_cut_short(host, disks).await {}
-    }
-
-    /// Waits for one process's writes, and says whether it has hung up instead.
-    async fn is_cut_short(&self, host: Party, disks: &[Disk]) -> bool {
-        let ask = |&Disk { id: volume, generation, .. }| {
-            self.links.command(host, Command::FinishWrites { volume, generation })
-        };
-        let answers = join_all(disks.iter().map(ask).collect::<Vec<_>>());
-        // A host that said nothing else meanwhile would count as silent.
-        let roll_calls = async {
-            loop {
-                tokio::time::sleep(SILENCE / 4).await;
-                self.links.command(host, Command::Exports).await;
-            }
-        };
-        tokio::select! {
-            answers = self.links.while_responsive(host, answers) => match answers {
-                Some(answers) => answers.iter().any(Option::is_none),
-                None => !self.links.is_up(host),
-            },
-            () = roll_calls => false,
-        }
+    pub fn last_writes(&self) -> &Arc<LastWrites> {
+        &self.last_writes
     }
 
     /// Hangs up on the disk's clients that don't know its size.

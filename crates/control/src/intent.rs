@@ -48,6 +48,7 @@ pub struct Intent {
     named: Meant,
     caller: Caller,
     has_user_agent: bool,
+    is_forced: bool,
     fixed: OnceLock<Meant>,
     has_acted: OnceLock<()>,
 }
@@ -55,12 +56,22 @@ pub struct Intent {
 impl Intent {
     pub fn new(named: Meant, caller: Caller) -> Self {
         let (fixed, has_acted) = Default::default();
-        Self { named, caller, has_user_agent: false, fixed, has_acted }
+        Self { named, caller, has_user_agent: false, is_forced: false, fixed, has_acted }
     }
 
     #[must_use]
     pub fn with_user_agent(self, has_user_agent: bool) -> Self {
         Self { has_user_agent, ..self }
+    }
+
+    #[must_use]
+    pub fn with_force(self, is_forced: bool) -> Self {
+        Self { is_forced, ..self }
+    }
+
+    /// Whether it has the [header](baton_api::FORCE_HEADER).
+    pub fn is_forced(&self) -> bool {
+        self.is_forced
     }
 
     /// Whether it has no guard and no `User-Agent`. A restore or an import of release 0.3.0 ends its own

@@ -273,8 +273,14 @@ impl Exports {
         let finished = finishing.extract_if(.., |&(generation, volume), _| {
             !self.has_writes_left(DiskKey { volume, generation }, frontend)
         });
-        let finished = Vec::from_iter(finished.flat_map(|it| it.1));
-        self.answers.extend(finished.into_iter().map(|caller| (caller, Ok(Done::Ok))));
+        for ((generation, volume), callers) in Vec::from_iter(finished) {
+            let key = DiskKey { volume, generation };
+            let result = match self.devices.as_ref().is_some_and(|it| it.has_failed_to_sync(key)) {
+                true => Err(CommandError::Failed("its device could not be synced".into())),
+                false => Ok(Done::Ok),
+            };
+            self.answers.extend(callers.into_iter().map(|caller| (caller, result.clone())));
+        }
         self.finishing = finishing;
     }
 

@@ -44,6 +44,12 @@ fn a_link_that_is_pointed_at_a_mapping_stays_so_while_that_lasts() {
     run_in_guest(Linux::V6_1, "mapping.sh", &["dmsetup"], GUEST_SECONDS_MAX);
 }
 
+/// L920.
+#[test]
+fn a_detach_waits_for_an_absent_agent_to_save_what_the_kernel_has_buffered() {
+    run_in_guest(Linux::V6_1, "detach.sh", &[], GUEST_SECONDS_MAX);
+}
+
 /// The guest has busybox, `baton` and a mock of libvirt, and these of the machine's programs in `/usr/bin`.
 pub fn run_in_guest(linux: Linux, script: &str, programs: &[&str], seconds_max: u32) {
     let dir = temporary_folder();

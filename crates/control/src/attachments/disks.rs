@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_api::{Change, Meant, is_filler};
+use baton_api::{Change, LAST_WRITES_UNCONFIRMED, Meant, is_filler};
 use baton_plan::aside;
 use baton_proto::admin::Export;
 use baton_proto::limits::BLOCK_BYTES;
@@ -393,13 +393,16 @@ impl Disks {
                 }
                 continue;
             }
-            self.hosts.forget_last_writes(disk.id);
-            record_owner(
-                transaction,
-                &mut disk,
-                None,
-                &format!("detached from {}", attachment.name),
-            );
+            let mut reason = format!("detached from {}", attachment.name);
+            if self.hosts.last_writes().may_be_lost(&disk) {
+                tracing::warn!(
+                    volume = disk.name,
+                    host = attachment.host,
+                    "{LAST_WRITES_UNCONFIRMED}"
+                );
+                reason += &format!("; {LAST_WRITES_UNCONFIRMED}");
+            }
+            record_owner(transaction, &mut disk, None, &reason);
             volume.attachment = None;
             volume.revise(None);
             volume.highest = attachment.highest;

@@ -1,55 +1,149 @@
-//! How long a leaving disk's fence waits for the writes that its clients have left behind.
+//! A leaving disk's fence waits for the writes that its clients have left behind, in the agent or in the kernel.
 
-use std::collections::HashMap;
+mod deadlines;
+mod device_hosts;
+
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_proto::{Generation, VolumeId};
-use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
+use baton_proto::admin::{Command, CommandError};
+use baton_proto::limits::SILENCE;
+use baton_proto::{HostId, Party, VolumeId};
+use futures_util::future::join_all;
+use tokio::time::sleep;
 
-/// Twice the longest stall that a fault may cause. No host can put its fence off for longer.
-const WAIT_MAX: Duration = Duration::from_secs(20);
+use self::deadlines::{Deadlines, Key, Progress, Verdict};
+use self::device_hosts::DeviceHosts;
+use crate::catalog::Catalog;
+use crate::catalog::rows::{Disk, Volume};
+use crate::members::{Fleet, Links, Targets};
+use crate::part::part;
 
-#[derive(Default)]
-pub struct LastWrites {
-    /// Each outlasts its wait, since the call may time out before the fence, and be repeated.
-    deadlines: Mutex<HashMap<VolumeId, (Generation, Instant)>>,
+/// How often a wait looks whether its host is still heard.
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+
+part! {
+    pub struct LastWrites {
+        catalog: Catalog,
+        links: Arc<Links>,
+        targets: Arc<Targets>,
+        fleet: Arc<Fleet>,
+    }
+    owns {
+        deadlines: Deadlines,
+        device_hosts: DeviceHosts,
+    }
 }
 
 impl LastWrites {
-    /// The time counts from the first try of the call.
-    pub async fn wait(&self, disks: &[(VolumeId, Generation)], writes: impl Future<Output = ()>) {
-        let deadline = |&(volume, generation): &(VolumeId, Generation)| {
-            let (mut all, new) = (self.deadlines.lock(), (generation, Instant::now() + WAIT_MAX));
-            let known = all.entry(volume).or_insert(new);
-            if known.0 < generation {
-                *known = new;
-            }
-            known.1
-        };
-        let last = disks.iter().map(deadline).max();
-        if let Some(last) = last {
-            let _ = timeout_at(last, writes).await;
+    pub async fn watch_hosts(self: Arc<Self>) {
+        self.device_hosts.watch(&self.links).await
+    }
+
+    /// The host has just presented a block device.
+    pub fn note_device(&self, host: HostId) {
+        self.device_hosts.add(host);
+    }
+
+    pub async fn wait(&self, host: HostId, leaving: &[Disk]) {
+        let keys = Vec::from_iter(leaving.iter().map(key));
+        let look = |volume| self.progress(leaving, volume);
+        tokio::select! {
+            biased;
+            () = self.deadlines.expiry(&keys, look) => {}
+            () = self.await_word(host, &keys) => {}
         }
     }
 
-    /// The volume's fence is committed.
-    pub fn forget(&self, volume: VolumeId) {
-        self.deadlines.lock().remove(&volume);
+    /// Their wait is neither prolonged by writes that land, nor kept up for an agent that is away.
+    pub fn force(&self, leaving: &[Disk]) {
+        leaving.iter().for_each(|disk| self.deadlines.force(key(disk)));
     }
+
+    /// Whether the wait for the disk has been given up, so that its fence may cut writes off.
+    pub fn may_be_lost(&self, disk: &Disk) -> bool {
+        self.deadlines.verdict(key(disk)) == Some(Verdict::MayBeLost)
+    }
+
+    async fn progress(&self, disks: &[Disk], volume: VolumeId) -> Option<Progress> {
+        let name = &disks.iter().find(|it| it.id == volume)?.name;
+        let row = self.catalog.get::<Volume>(name).await.ok()?.filter(|it| it.id == volume)?;
+        let state = self.targets.describe(&row).await.ok()?.description.state;
+        Some(Progress { size_bytes: state.size_bytes(), ownership: state.ownership })
+    }
+
+    /// It waits for as long as the host lives. An agent's successor has its writes, so that is asked anew.
+    async fn await_word(&self, host: HostId, disks: &[Key]) {
+        let party = Party::Host(host);
+        let may_return = || {
+            let waited = disks.iter().filter_map(|it| self.deadlines.waited_unforced(*it)).min();
+            waited.is_some_and(|waited| self.device_hosts.may_return(host, waited))
+        };
+        // A host that said nothing else meanwhile would count as silent.
+        let roll_calls = async {
+            loop {
+                sleep(SILENCE / 4).await;
+                self.links.command(party, Command::Exports).await;
+            }
+        };
+        let absence = async {
+            loop {
+                sleep(PROBE_INTERVAL).await;
+                if self.links.is_responsive(party) {
+                    self.device_hosts.note_heard(host);
+                } else if self.links.is_up(party) && !may_return() {
+                    return;
+                }
+            }
+        };
+        let answers = async {
+            self.fleet.await_dialling(|| !self.links.is_up(party)).await;
+            while self.links.await_successor(party).await || may_return() {
+                let asked = join_all(Vec::from_iter(disks.iter().map(|it| self.ask(party, *it))));
+                if asked.await.iter().all(Option::is_some) {
+                    return;
+                }
+                sleep(PROBE_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            () = answers => {}
+            () = absence => {}
+            () = roll_calls => {}
+        }
+        // Any other host's clients have had no answer to those writes.
+        if self.device_hosts.contains(host) {
+            disks.iter().for_each(|it| self.deadlines.conclude(*it, Verdict::MayBeLost));
+        }
+    }
+
+    /// `None` if the agent has hung up instead.
+    async fn ask(&self, host: Party, key @ (volume, generation): Key) -> Option<()> {
+        if self.deadlines.verdict(key).is_none() {
+            let answer = self.links.command(host, Command::FinishWrites { volume, generation });
+            let verdict = match answer.await? {
+                Err(CommandError::Failed(_)) => Verdict::MayBeLost,
+                _ => Verdict::Saved,
+            };
+            self.deadlines.conclude(key, verdict);
+        }
+        Some(())
+    }
+}
+
+fn key(disk: &Disk) -> Key {
+    (disk.id, disk.generation)
 }
 
 #[cfg(test)]
 mod tests {
     use baton_api::NewAttachment;
-    use baton_proto::admin::Command;
     use baton_proto::limits::GATEWAY_SILENCE;
-    use tokio::time::sleep_until;
+    use tokio::time::Instant;
 
     use super::*;
     use crate::attachments::disks::record_unsettled;
     use crate::catalog::rows::{Attachment, DiskStage};
-    use crate::repeat::repeat;
     use crate::rig::Rig;
 
     /// Leaves a VM as an unplug of its second disk does, while that waits.
@@ -90,30 +184,5 @@ mod tests {
         let (started, rig) = (Instant::now(), Rig::new().await);
         rig.calls.hosts.finish_writes("absent", &begin_unplug(&rig).await.disks[1..]).await;
         assert!(started.elapsed() >= GATEWAY_SILENCE, "it gave up after {:?}", started.elapsed());
-    }
-
-    /// How many seconds a detach waits, over all of its tries, for writes that stand still so long.
-    async fn waited_s(last_writes: &LastWrites, generation: u64, stall_s: u64) -> u64 {
-        let (began, disks) = (Instant::now(), &[(VolumeId(1), Generation(generation))]);
-        let detach = || async move {
-            last_writes.wait(disks, sleep_until(began + Duration::from_secs(stall_s))).await;
-            Ok(())
-        };
-        while repeat(detach).await.is_err() {}
-        began.elapsed().as_secs()
-    }
-
-    /// L270.
-    #[tokio::test(start_paused = true)]
-    async fn a_detach_outwaits_the_longest_stall_that_is_allowed() {
-        assert_eq!(waited_s(&LastWrites::default(), 1, 10).await, 10);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_host_that_never_finishes_puts_each_fence_off_only_once() {
-        let last_writes = LastWrites::default();
-        for (generation, seconds) in [(1, 20), (1, 0), (2, 20)] {
-            assert_eq!(waited_s(&last_writes, generation, 1000).await, seconds);
-        }
     }
 }

@@ -106,6 +106,9 @@ impl Attachments {
         attachment.disks.iter_mut().for_each(|disk| disk.stage = DiskStage::Leaving);
         attachment.connections.clear();
         record_unsettled(&mut transaction, &attachment).await?;
+        if intent.is_forced() {
+            self.hosts.last_writes().force(&attachment.disks);
+        }
         self.disks.settle(transaction, attachment).await?;
         self.disks.finish_aside(name, |_| true).await
     }
@@ -166,7 +169,11 @@ impl Attachments {
             self.hosts.ready(&attachment.host).await?;
             self.disks.keep_guard(&mut transaction, name, std::slice::from_ref(disk)).await?;
             disk.stage = DiskStage::Leaving;
+            let leaving = [disk.clone()];
             record_unsettled(&mut transaction, &attachment).await?;
+            if intent.is_forced() {
+                self.hosts.last_writes().force(&leaving);
+            }
         }
         let (attachment, _) =
             self.disks.let_go(transaction, attachment, Subject::Attachment).await?;

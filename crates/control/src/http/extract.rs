@@ -92,7 +92,9 @@ impl<S: Send + Sync> FromRequestParts<S> for Intent {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
         let Query(named) = Query::try_from_uri(&parts.uri).map_err(malformed)?;
         let caller: Caller = parts.extensions.remove().expect("the gate adds it to each change");
-        Ok(Self::new(named, caller).with_user_agent(parts.headers.contains_key(USER_AGENT)))
+        let is_forced = parts.headers.get(baton_api::FORCE_HEADER).is_some_and(|it| it == "true");
+        let this = Self::new(named, caller).with_force(is_forced);
+        Ok(this.with_user_agent(parts.headers.contains_key(USER_AGENT)))
     }
 }
 

@@ -411,7 +411,8 @@ async fn attachment(State(control): Control, Names([name]): Names<1>) -> Result<
 }
 
 /// Detaches a VM's volumes, even from a dead host.
-#[utoipa::path(delete, path = "/v1/attachments/{name}", params(("name" = String, Path), Meant),
+#[utoipa::path(delete, path = "/v1/attachments/{name}", params(("name" = String, Path), Meant,
+    ("baton-force" = Option<bool>, Header, description = "Wait at most 20 s for the host's last writes")),
     responses((status = NO_CONTENT)))]
 async fn detach(
     State(control): Control,
@@ -445,7 +446,8 @@ async fn add_disk(
 
 /// Takes a disk away from a VM.
 #[utoipa::path(delete, path = "/v1/attachments/{name}/volumes/{volume}",
-    params(("name" = String, Path), ("volume" = String, Path), Meant),
+    params(("name" = String, Path), ("volume" = String, Path), Meant,
+    ("baton-force" = Option<bool>, Header, description = "Wait at most 20 s for the host's last writes")),
     responses((status = OK, body = Attachment)))]
 async fn remove_disk(
     State(control): Control,

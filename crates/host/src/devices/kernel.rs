@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -86,6 +87,16 @@ pub fn devices() -> io::Result<BTreeMap<PathBuf, Index>> {
         Some((backend.trim_end().into(), Index(index)))
     };
     Ok(fs::read_dir("/sys/block")?.flatten().filter_map(device).collect())
+}
+
+/// Runs a program to its end. What it has said is the error, if it fails.
+pub fn run(command: &mut Command) -> io::Result<()> {
+    let ran = command.output()?;
+    let said = String::from_utf8_lossy(&ran.stderr);
+    ran.status
+        .success()
+        .then_some(())
+        .ok_or_else(|| failure(format!("{}: {}", ran.status, said.trim())))
 }
 
 pub struct Kernel {

@@ -54,7 +54,8 @@ enum Report<Caller> {
     Answer(Answer<Caller>),
     /// The devices that the generation had at an [`Order::Renew`] are disconnected.
     Retired(Generation),
-    Synced(DiskKey),
+    /// And whether that has succeeded.
+    Synced(DiskKey, bool),
 }
 
 pub struct Devices<Caller> {
@@ -65,6 +66,8 @@ pub struct Devices<Caller> {
     /// Once for each renewal whose old devices may still be connected.
     retiring: Vec<Generation>,
     syncing: Vec<DiskKey>,
+    /// Those for which a sync has failed. The kernel reports that only once.
+    unsaved: Vec<DiskKey>,
     held: Vec<Generation>,
     answers: VecDeque<Answer<Caller>>,
 }
@@ -81,8 +84,8 @@ impl<Caller: Send + 'static> Devices<Caller> {
         thread::Builder::new()
             .name("devices".to_owned())
             .spawn(move || keeper.run(&inbox, report))?;
-        let (retiring, syncing, held, answers) = Default::default();
-        Ok(Self { orders, reports, made_at, retiring, syncing, held, answers })
+        let (retiring, syncing, unsaved, held, answers) = Default::default();
+        Ok(Self { orders, reports, made_at, retiring, syncing, unsaved, held, answers })
     }
 
     /// Takes in an export whose socket is listening, or its new disks and sizes.
@@ -107,6 +110,7 @@ impl<Caller: Send + 'static> Devices<Caller> {
 
     pub fn remove(&mut self, generation: Generation) {
         self.made_at.remove(&generation);
+        self.unsaved.retain(|it| it.generation != generation);
         self.send(Order::Present(generation, Vec::new()));
     }
 
@@ -136,6 +140,10 @@ impl<Caller: Send + 'static> Devices<Caller> {
         self.syncing.contains(&key)
     }
 
+    pub fn has_failed_to_sync(&self, key: DiskKey) -> bool {
+        self.unsaved.contains(&key)
+    }
+
     /// Whether nobody can have used the generation's devices before this time.
     pub fn are_made_since(&self, generation: Generation, time: Time) -> bool {
         self.made_at.get(&generation).is_some_and(|made_at| *made_at >= time)
@@ -160,7 +168,12 @@ impl<Caller: Send + 'static> Devices<Caller> {
         while let Ok(report) = self.reports.try_recv() {
             match report {
                 Report::Answer(answer) => self.answers.push_back(answer),
-                Report::Synced(key) => self.syncing.retain(|it| *it != key),
+                Report::Synced(key, is_saved) => {
+                    self.syncing.retain(|it| *it != key);
+                    if !is_saved && !self.has_failed_to_sync(key) {
+                        self.unsaved.push(key);
+                    }
+                }
                 Report::Retired(generation) => {
                     let index = self.retiring.iter().position(|it| *it == generation);
                     self.retiring.remove(index.expect("it was ordered"));
@@ -233,8 +246,8 @@ impl Keeper {
                     Order::Held(generations) => self.held = generations,
                     Order::Sync(key, volume) => {
                         let report = report.clone();
-                        sync_aside(self.link(&(key.generation, volume)), move || {
-                            report(Report::Synced(key))
+                        sync_aside(self.link(&(key.generation, volume)), move |is_saved| {
+                            report(Report::Synced(key, is_saved))
                         });
                     }
                 }
@@ -365,15 +378,16 @@ impl Keeper {
 
 /// Another process does it. A thread that waited for the device could not be ended, so after a crash it would
 /// keep this agent's sockets from the next, which alone could serve it.
-fn sync_aside(link: PathBuf, then: impl FnOnce() + Send + 'static) {
+fn sync_aside(link: PathBuf, then: impl FnOnce(bool) + Send + 'static) {
     thread::spawn(move || {
-        // The link may lead to a mapping, which the agent may not open.
-        if let Some(index) = kernel::devices().unwrap_or_default().get(&link) {
-            let ran = Command::new("sync").arg(index.path()).output();
-            if !ran.as_ref().is_ok_and(|it| it.status.success()) {
-                warn!(link = %link.display(), ?ran, "can't sync a device that is being detached");
-            }
-        }
-        then();
+        let sync = || {
+            // The link may lead to a mapping, which the agent may not open.
+            let Some(index) = kernel::devices()?.remove(&link) else { return Ok(()) };
+            kernel::run(Command::new("sync").arg(index.path()))
+        };
+        let synced = sync().inspect_err(|error| {
+            warn!(link = %link.display(), %error, "can't sync a device that is being detached")
+        });
+        then(synced.is_ok());
     });
 }
