@@ -2,7 +2,7 @@
 
 ## Status
 
-Open in part: see what is left, which has no test, since the tests' kernel is 6.1. 0.3.0 has the same calls.
+Fixed in part here, and further as [H956](H956-a-growth-stops-a-hosts-devices.md), which says what is left. 0.3.0 has the same calls.
 
 ## How it showed
 
@@ -24,10 +24,6 @@ One command gave a device both its size and its connection, and the kernel takes
 The connection goes first, in a command of its own. The size follows only if it has changed, and only once the generation's writes are not held.
 Until then the growth is not answered, so no guest is told of a size that its next device lacks.
 
-## What is left
-
-An owner's requests wait too, while its nodes are full or it has no majority. If its device grows just then, that host makes and reconnects no device until they end. Other devices' I/O goes on.
-
 ## Tests
 
-`a_device_outlives_its_agent_and_ends_with_its_export` grows a volume under a held write. Its kernel is 6.1, so it checks the agent's order of steps, and would not hang.
+`a_device_outlives_its_agent_and_ends_with_its_export` grows a volume under a held write. It runs on Linux 6.1 and 6.12.

@@ -77,6 +77,16 @@ enum Verb {
         #[arg(long = baton_host::vhost_user::DETACHED_FLAG)]
         is_detached: bool,
     },
+    /// For an agent: grow a block device, and answer its requests meanwhile
+    #[command(name = baton_host::RESIZER_VERB, hide = true)]
+    ResizeDevice {
+        /// The device's link
+        link: String,
+        /// Its export
+        uri: String,
+        /// Its new size
+        size_bytes: u64,
+    },
     /// For libvirt's hook: tell the agent if the domain on the input has just migrated
     #[command(hide = true)]
     NoteDeparture {
@@ -108,6 +118,9 @@ impl Hosts {
                 baton_host::restart(&config).map_err(|error| Error::Role(error.into()))
             }
             Verb::Relay { is_detached } => Ok(baton_host::vhost_user::run_relay(is_detached)?),
+            Verb::ResizeDevice { link, uri, size_bytes } => {
+                Ok(baton_host::run_resizer(link.as_ref(), &uri, size_bytes)?)
+            }
             Verb::NoteDeparture { log } => {
                 let xml = io::read_to_string(io::stdin())?;
                 baton_host::note_departure(&xml, &log).map_err(Error::file(&log))

@@ -94,6 +94,15 @@ impl Exports {
         self.devices.as_ref().is_some_and(|devices| !devices.retiring().is_empty())
     }
 
+    pub fn is_resizing_a_device(&self) -> bool {
+        self.devices.as_ref().is_some_and(Devices::is_resizing)
+    }
+
+    /// See [`Devices::review_loans`].
+    pub fn review_loans(&mut self, agent: &mut Agent, frontend: &mut Frontend) {
+        self.devices.iter_mut().for_each(|it| it.review_loans(agent, frontend));
+    }
+
     pub fn may_be_old(&self) -> bool {
         !self.unconfirmed.is_empty()
     }
@@ -229,7 +238,6 @@ impl Exports {
     pub fn conclude(&mut self, agent: &mut Agent, frontend: &mut Frontend) {
         if let Some(devices) = &mut self.devices {
             devices.retiring().iter().for_each(|it| frontend.hang_up_on_devices(*it));
-            devices.review_holds(|it| agent.is_held(it));
         }
         if !(self.untried.is_empty() && self.waiting.is_empty() && self.finishing.is_empty()) {
             self.review_waiting(agent, frontend);
@@ -324,7 +332,7 @@ impl Exports {
     fn present(&mut self, generation: Generation, agent: &Agent) {
         if let Some(devices) = &mut self.devices {
             let export = agent.exported(generation).expect("it is exported");
-            devices.present(&export, agent.is_held(generation));
+            devices.present(&export);
         }
     }
 

@@ -37,6 +37,7 @@ use baton_net::{Credentials, Directory, PkiError, WaitError, Waiter};
 use baton_proto::{Identity, Role, Version};
 
 pub use crate::config::{Config, ConfigError};
+pub use crate::devices::{RESIZER_VERB, run_resizer};
 pub use crate::handover::{
     ASK_FLAG, Inheritance, RestartError, TAKE_OVER_FLAG, answer_predecessor, restart,
 };

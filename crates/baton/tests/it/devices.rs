@@ -50,6 +50,12 @@ fn a_detach_waits_for_an_absent_agent_to_save_what_the_kernel_has_buffered() {
     run_in_guest(Linux::V6_1, "detach.sh", &[], GUEST_SECONDS_MAX);
 }
 
+/// H956.
+#[test]
+fn a_growth_that_waits_for_requests_survives_a_crash_a_reload_and_a_detach() {
+    run_in_guest(Linux::V6_12, "growth.sh", &[], GUEST_SECONDS_MAX);
+}
+
 /// The guest has busybox, `baton` and a mock of libvirt, and these of the machine's programs in `/usr/bin`.
 pub fn run_in_guest(linux: Linux, script: &str, programs: &[&str], seconds_max: u32) {
     let dir = temporary_folder();

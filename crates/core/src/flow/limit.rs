@@ -12,6 +12,7 @@ const BURST: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub struct RateLimit {
     limits: Limits,
+    is_waived: bool,
     requests: Bucket,
     bytes: Bucket,
     /// The share of `bytes` for requests that pay piece by piece.
@@ -32,8 +33,13 @@ impl RateLimit {
     /// Debts run up under other limits are forgiven.
     pub fn set_limits(&mut self, limits: Limits) {
         if limits != self.limits {
-            *self = Self { limits, ..Self::default() };
+            *self = Self { limits, is_waived: self.is_waived, ..Self::default() };
         }
+    }
+
+    /// While they are waived, nothing is charged or owed.
+    pub fn waive(&mut self, is_waived: bool) {
+        *self = Self { limits: self.limits, is_waived, ..Self::default() };
     }
 
     pub fn ready_at(&self) -> Time {
@@ -41,6 +47,9 @@ impl RateLimit {
     }
 
     pub fn charge(&mut self, now: Time, bytes: u64) {
+        if self.is_waived {
+            return;
+        }
         self.requests.charge(now, 1, self.limits.iops);
         self.bytes.charge(now, bytes, self.limits.bytes_per_s);
     }
@@ -52,6 +61,9 @@ impl RateLimit {
     /// For a piece of a request whose size is known only after it has been let in. Such pieces get
     /// half of the rate while other requests wait, so that neither kind starves.
     pub fn charge_piece(&mut self, now: Time, bytes: u64, others_wait: bool) {
+        if self.is_waived {
+            return;
+        }
         self.bytes.charge(now, bytes, self.limits.bytes_per_s);
         self.pieces.charge(
             now,

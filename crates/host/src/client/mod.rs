@@ -75,9 +75,18 @@ enum Phase {
     Transmission(Terms),
 }
 
+/// A block device's connection is lent to the process that grows it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Loan {
+    /// It takes only those requests that it has begun to read.
+    Draining,
+    Lent,
+}
+
 pub struct Client {
     pub generation: Generation,
     pub is_device: bool,
+    pub loan: Option<Loan>,
     pub process: Option<Pid>,
     /// It has chosen its disk, and no other client has had that one open since.
     pub is_alone: bool,
@@ -153,6 +162,7 @@ impl Client {
         Ok(Self {
             generation,
             is_device: false,
+            loan: None,
             process: peer_of(&stream),
             is_alone: false,
             refusal: None,
@@ -310,11 +320,24 @@ impl Client {
         let next = self.still_deferred_bytes();
         let has_unread = self.is_held_up || next < self.deferred_bytes;
         let has_more = self.is_readable || has_unread && self.receiving.is_none();
-        has_more && self.may_take(&self.unread[next..], has_room)
+        let has_begun = next < self.unread.len() || self.receiving.is_some();
+        has_more
+            && (self.loan.is_none() || has_begun)
+            && self.may_take(&self.unread[next..], has_room)
     }
 
     fn still_deferred_bytes(&self) -> usize {
         if self.is_backlogged() { self.deferred_bytes } else { 0 }
+    }
+
+    /// Whether all that it has read is answered, so that another process could go on from here.
+    pub fn is_between_requests(&self) -> bool {
+        let has_begun = !self.unread.is_empty() || self.receiving.is_some();
+        !has_begun && self.unanswered == 0 && !self.has_unsent()
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.outbox.is_empty()
     }
 
     /// `input` is as much of its next messages as has been read.
@@ -358,8 +381,9 @@ impl Client {
         let mut length = unread.len();
         scratch[..length].copy_from_slice(&unread);
         if !self.is_held_up {
-            let result = recv(&self.stream, &mut scratch[length..], RecvFlags::empty());
-            length += self.note_read(result, scratch.len() - length)?;
+            let end = self.loan.map_or(scratch.len(), |_| self.deferred_bytes + REQUEST_BYTES);
+            let result = recv(&self.stream, &mut scratch[length..end], RecvFlags::empty());
+            length += self.note_read(result, end - length)?;
         }
         // The socket's end is read again after the deferred reads.
         if self.deferred_bytes > 0 && std::mem::take(&mut self.is_leaving) {

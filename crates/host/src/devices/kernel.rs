@@ -68,9 +68,14 @@ impl Index {
         fs::read_dir(format!("/sys/block/nbd{}/holders", self.0))?.map(name).collect()
     }
 
+    /// Another process does it, since a newer kernel first waits for the device's requests, and that can't be interrupted.
     pub fn resend_promptly(self) -> io::Result<()> {
         let setting = format!("/sys/block/nbd{}/queue/io_timeout", self.0);
-        fs::write(setting, RESEND_INTERVAL.as_millis().to_string())
+        let value = RESEND_INTERVAL.as_millis().to_string();
+        if fs::read_to_string(&setting)?.trim_end() == value {
+            return Ok(());
+        }
+        run(Command::new("sh").args(["-c", &format!("echo {value} >{setting}")]))
     }
 }
 
@@ -133,6 +138,7 @@ impl Kernel {
     }
 
     /// A newer kernel first waits for all of the device's requests, and takes no other command meanwhile.
+    /// So only the [resizer](super::resizer) calls it.
     pub fn resize(&self, index: Index, backend: &Path, size_bytes: u64) -> io::Result<()> {
         self.reconfigure(index, backend, size(size_bytes))
     }

@@ -9,7 +9,7 @@ use mio::net::UnixListener;
 use serde::{Deserialize, Serialize};
 
 use super::{Frontend, Pending, Requests};
-use crate::client::{self, Client};
+use crate::client::{self, Client, Loan};
 use crate::handover::{Descriptor, Incoming, Outgoing};
 
 /// That of a request whose client was closed before the handover.
@@ -49,6 +49,8 @@ impl Frontend {
             clients: self
                 .clients
                 .iter()
+                // It closes once its resizer has ended, and the kernel is then given another.
+                .filter(|(_, it)| it.loan != Some(Loan::Lent))
                 .map(|(token, it)| (token.0, it.save(descriptors)))
                 .collect(),
             requests: self.requests.clone(),

@@ -2,6 +2,7 @@
 //! The requests of [vhost-user's](crate::vhost_user) rings go the same way.
 
 mod handover;
+mod loans;
 mod rivals;
 #[cfg(test)]
 mod tests;

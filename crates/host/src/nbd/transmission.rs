@@ -105,6 +105,13 @@ impl Request {
         self.cookie
     }
 
+    /// The simple reply that fails it.
+    pub fn refusal(&self, errno: Errno) -> Bytes {
+        let mut out = Outbox::default();
+        simple(self, errno as u32, &mut out);
+        out.to_bytes()
+    }
+
     /// The data that follows it.
     pub fn payload_bytes(&self) -> usize {
         if self.command == Command::Write { self.length as usize } else { 0 }

@@ -10,8 +10,9 @@ use super::Server;
 use crate::client::has_hung_up;
 use crate::handover::{Order, Outgoing, Parcel, State, confirm};
 
-/// How long libvirt may take to answer before it counts as hung. The successor then connects anew.
-const LIBVIRT_WAIT_MAX: Duration = Duration::from_secs(3);
+/// How long libvirt may take to answer, or a resizer to give back a device's connection. The successor then
+/// connects anew.
+const PEER_WAIT_MAX: Duration = Duration::from_secs(3);
 /// Longer than a failover.
 const YIELD_WAIT_MAX: Duration = Duration::from_secs(10);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(10);
@@ -19,7 +20,7 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(10);
 pub struct Leaving {
     order: Order,
     since: Time,
-    /// Since when it has waited only for libvirt.
+    /// Since when it has waited only for those two.
     calm_since: Time,
 }
 
@@ -44,8 +45,9 @@ impl Server {
             leaving.calm_since = now;
             self.libvirt.unpause();
         }
-        let is_ready =
-            !is_busy && (self.libvirt.pause() || now - leaving.calm_since >= LIBVIRT_WAIT_MAX);
+        let is_ready = !is_busy
+            && (self.libvirt.pause() && !self.exports.is_resizing_a_device()
+                || now - leaving.calm_since >= PEER_WAIT_MAX);
         if self.agent.has_events() || (!is_ready && now - leaving.since < YIELD_WAIT_MAX) {
             self.leaving = Some(leaving);
             return;

@@ -197,6 +197,7 @@ impl Server {
                 event => self.handle_network(now, event),
             }
         }
+        self.exports.review_loans(&mut self.agent, &mut self.frontend);
         self.frontend.receive(now, &mut self.agent, self.endpoint.scratch());
         if is_woken || now >= self.libvirt.poll_timeout() {
             self.hear_libvirt(now);
@@ -359,6 +360,7 @@ impl Server {
         }
         self.endpoint.drop_stale_requests(|| self.agent.awaited_tags().collect());
         self.frontend.send();
+        self.exports.review_loans(&mut self.agent, &mut self.frontend);
         if let Some(latencies) = self.frontend.poll_latencies(now) {
             self.tell_controllers(AdminMessage::Latencies(latencies));
             self.report_paused_guests(now);

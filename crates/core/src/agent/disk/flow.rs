@@ -77,6 +77,10 @@ impl Flow {
         self.limit.set_limits(Limits::default());
     }
 
+    pub fn waive_limits(&mut self, is_waived: bool) {
+        self.limit.waive(is_waived);
+    }
+
     /// Takes a new job, which waits here until it is [admitted](Self::admit).
     pub fn take(&mut self, cx: &mut Context, job: JobKey, data_bytes: u64) {
         self.throttled.push_back(job);
