@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -12,14 +12,21 @@ A reviewer, by reading.
 
 At an orderly reboot of a Kubernetes node, the agent may stop while pods still run and their file systems are mounted. What they have not synced is lost.
 
+It was then shown under systemd 252, in an emulated machine. A unit played a pod, as runc makes one: in `kubepods.slice`, with its own mounts and no default dependencies. Its last write was lost, and the reboot had not ended after 100 s.
+
 ## Cause
 
-`baton-host.service` is ordered against libvirt only.
+`baton-host.service` was ordered against libvirt only. No order would be enough: systemd ends such pods only after all units, and unmounts local file systems only after all services.
 
-## Proposed fix
+## Fix
 
-Order it against kubelet, the pods and their mounts too.
+The unit is ordered before kubelet and the container runtimes. At a shutdown, and at no other stop, `kubelet.conf` first stops `kubepods.slice`, syncs, and unmounts every nbd device.
+In the same trial the last write was there, the file system was clean, and the machine was down in 8 s. A restart of the unit left the pod alone.
 
-## Test
+## What it cost
 
-`the_agent_is_ordered_before_kubelet` checks the unit's text, and is expected to fail. No test reboots such a node.
+Pods that kubelet has not ended get 30 s. With the `cgroupfs` driver there is no such slice, so they are only synced.
+
+## Tests
+
+`the_agent_is_ordered_before_kubelet` checks the unit's text. The reboot was tried by hand, and with no real kubelet.

@@ -108,7 +108,6 @@ fn run(name: &str) {
 /// systemd stops units in the reverse of their order, and pods need their disks until they end.
 #[test]
 fn the_agent_is_ordered_before_kubelet() {
-    known_bug!("L922" fails with "the agent may stop before its pods");
     let unit = include_str!("../../../../deploy/systemd/baton-host.service");
     let mut later = unit.lines().filter_map(|line| line.strip_prefix("Before="));
     assert!(later.any(|it| it.contains("kubelet.service")), "the agent may stop before its pods");
