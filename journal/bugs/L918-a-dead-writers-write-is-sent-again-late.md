@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Open. [Its cure](../lasting-connections.md) is designed, and not built.
 
 ## Who found it
 
