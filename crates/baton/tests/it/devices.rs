@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crate::guest::{KERNEL_ARGUMENTS, kernel_folder};
-use crate::harness::{BATON, Ran, run, temporary_folder};
+use crate::harness::{BATON, Ran, outrank_other_work, run, temporary_folder};
 
 /// A hung device never fails by itself.
 const GUEST_SECONDS_MAX: u32 = 240;
@@ -92,6 +92,8 @@ pub fn run_in_guest(linux: Linux, script: &str, programs: &[&str], seconds_max: 
     let pack = format!("find . | busybox cpio -o -H newc -F {}", initrd.display());
     Ran::from(Command::new("sh").args(["-c", &pack]).current_dir(root)).ok();
 
+    // Its whole cluster shares two emulated cores, and can't start if those are starved.
+    outrank_other_work();
     let qemu = format!(
         "{seconds_max} qemu-system-x86_64 -accel tcg -cpu max -smp 2 -m 2048 -nodefaults \
          -display none -no-reboot -serial stdio -kernel {} -initrd {} -append",

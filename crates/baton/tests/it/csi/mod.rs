@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use tonic::Code;
 
 use self::caller::Caller;
-use crate::harness::{MIB, TestCluster, noise, outrank_other_work, temporary_folder, wait_until};
+use crate::harness::{MIB, TestCluster, noise, temporary_folder, wait_until};
 
 const SIZE: i64 = 8 << 20;
 
@@ -325,8 +325,6 @@ fn an_outage_is_unavailable_and_a_lack_of_room_is_resource_exhausted() {
 /// The steps are in `guest/kubelet.sh`.
 #[test]
 fn the_node_plug_in_stages_and_publishes_real_devices() {
-    // Its whole cluster shares two emulated cores, and can't start if those are starved.
-    outrank_other_work();
     let programs = ["curl", "mount", "umount", "losetup", "mkfs.ext4", "resize2fs"];
     crate::devices::run_in_guest(crate::devices::Linux::V6_1, "kubelet.sh", &programs, 450);
 }
