@@ -29,3 +29,5 @@ Two more reads of an object that fails.
 ## Tests
 
 `an_object_of_which_a_bucket_sends_only_a_part_is_mended`.
+
+For what is open, the case [`bucket_withholds_more_than_parity_mends`](../../crates/baton/tests/cases/bucket_withholds_more_than_parity_mends.sh) is expected to fail.

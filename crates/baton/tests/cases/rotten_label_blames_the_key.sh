@@ -6,5 +6,5 @@
 must b backup new-key key; must b volume create db --size 8M; fill "$(attach db)" 7 4M; must b backup create db --host h1
 file=repo/baton-backups.json at=$(($(stat -c %s repo/baton-backups.json) - 5))
 [ "${1:-}" = control ] && file=$(ls -S repo/vms/db/data/* | grep -v parity | head -1) at=30
-python3 -c 'import sys; f = open(sys.argv[1], "r+b"); at = int(sys.argv[2]); f.seek(at); c = f.read(1)[0]; f.seek(at); f.write(bytes([c ^ 1]))' "$file" $at
+flip "$file" $at
 said=$(b backup restore db --host h1 --prefix a- 2>&1) || [[ $said = *baton-backups.json* ]] || wrong "with the right key: $said"

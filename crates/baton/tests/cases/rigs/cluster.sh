@@ -58,6 +58,21 @@ fill_nodes() {
   must within 15 says 'is full'
 }
 
+volumes() { local name; for name; do must b volume create "$name" --size 8M; done; }
+# worker: starts one that makes scheduled backups. has_made COUNT: whether workers have made that many.
+worker() { "$BATON" backup serve --host h1 &>>worker.log & echo $! >worker.pid; disown; }
+has_made() { (($(grep -c 'backed up' worker.log) >= $1)); }
+# bucket: starts MinIO, with its objects under s3/backups, and makes that the repository.
+bucket() {
+  export AWS_ACCESS_KEY_ID=testkey1 AWS_SECRET_ACCESS_KEY=testsecret1 AWS_ENDPOINT_URL=http://127.0.0.1:9000 AWS_REGION=us-east-1
+  export BATON_REPOSITORY=s3://backups/a; mkdir -p s3/backups
+  MINIO_ROOT_USER=testkey1 MINIO_ROOT_PASSWORD=testsecret1 MINIO_UPDATE=off MINIO_BROWSER=off GOMAXPROCS=2 \
+    "${XDG_CACHE_HOME:-$HOME/.cache}/baton/s3-server/bin/minio" server --address 127.0.0.1:9000 s3 &>minio.log & disown
+  must within 30 curl -sf $AWS_ENDPOINT_URL/minio/health/cluster
+}
+# flip FILE OFFSET: changes one bit.
+flip() { python3 -c 'import sys; f = open(sys.argv[1], "r+b"); at = int(sys.argv[2]); f.seek(at); c = f.read(1)[0]; f.seek(at); f.write(bytes([c ^ 1]))' "$@"; }
+
 problems() { b status | sed '/^NAME  *RACK/,$d'; }
 says() { problems | grep -q "$1"; }
 all_healthy() { b volume list --json | jq -e '[..|objects|select(has("health"))|.health]|length > 0 and all(. == "healthy")'; }
@@ -66,9 +81,20 @@ fullness() { b node list --json | jq -r '[.[]|"\(.name) \(100*.used_bytes/.capac
 # For clusters that are made with `init` and `join`: each machine is a folder, and c1 is at 10.9.0.1.
 run() { "$BATON" "$2" run --config "$1/etc/baton/$2.toml" &>>"$1.log" & echo $! >"$1.pid"; disown; }
 found() {
-  ip link add lan type bridge; for i in 1 11 12 13 14; do ip addr add 10.9.0.$i/24 dev lan; done; ip link set lan up
+  ip link add lan type bridge; for i in 1 11 12 13 14 21; do ip addr add 10.9.0.$i/24 dev lan; done; ip link set lan up
   must b init c1 --address 10.9.0.1 --root "$D/c1"; run c1 control
   export BATON_API=https://10.9.0.1:7400 BATON_CA=$D/c1/var/lib/baton/credentials/control/ca.pem
   BATON_TOKEN=$(sed -n 's/^admin = "\(.*\)"/\1/p' c1/etc/baton/control.toml); export BATON_TOKEN; must within 20 b node list
 }
 token() { b invite "$@" 2>/dev/null | awk '/^baton join/ { print $3 }'; }
+is_up() { b "$1" list | grep -q "^$2 .*\bup\b"; }
+# members: joins and starts three nodes and a host.
+members() {
+  local n; for n in 1 2 3; do
+    must b join "$(token n$n --as node)" --root "$D/n$n" --address 10.9.0.1$n --cores 1 --capacity 1G
+    mkdir -p n$n/run/baton-node n$n/var/lib/baton/node; run n$n node; must within 30 is_up node n$n
+  done
+  must b join "$(token h1 --as host)" --root "$D/h1" --address 10.9.0.21; run h1 host; must within 30 is_up host h1
+}
+# renew_ca: gives clients a file of their own with the cluster's authority, or renews that file.
+renew_ca() { b cert authority >ca.new && mv ca.new ca.pem && BATON_CA=$D/ca.pem; }

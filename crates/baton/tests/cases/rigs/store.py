@@ -325,6 +325,20 @@ def configure(c, name, **keys):
     open(path, "w").write("".join([f"{k} = {v}\n" for k, v in keys.items()] + lines))
 
 
+def resize(c, **mib):
+    """Restarts those nodes with other capacities."""
+    for name, size in mib.items():
+        c.kill(name), configure(c, name, capacity=size * M), c.start(name)
+    time.sleep(4)
+
+
+def timed(work, *arguments):
+    """Returns how many seconds it took."""
+    began = time.monotonic()
+    work(*arguments)
+    return time.monotonic() - began
+
+
 def stored_blocks(c, name, halves="homes"):
     """Yields the file, offset and bytes of each block of the node's drives that is not zeros, but for their headers."""
     import glob
