@@ -22,6 +22,15 @@ pub trait Backend: Send + Sync {
     fn guarded(&self, guard: Arc<Guard>) -> Result<Arc<dyn Backend>, CatalogError>;
     /// The count under a run's key, which is made with the value `1`. It is 0 if there is none.
     async fn count(&self, key: String) -> Result<u64, CatalogError>;
+    /// The database's own members that have one of these names. There are none if it doesn't answer.
+    async fn members(&self, _names: &[String]) -> Vec<Member> {
+        Vec::new()
+    }
+}
+
+pub struct Member {
+    pub name: String,
+    pub answers: bool,
 }
 
 /// `None` stands for a key that is absent.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures_util::future::join_all;
 use tokio::sync::mpsc;
 
-use super::backend::{Backend, CatalogError, Queued, Swap, Value, answer_all, enqueue};
+use super::backend::{Backend, CatalogError, Member, Queued, Swap, Value, answer_all, enqueue};
 use super::grpc::{Compare, Keys, Members, Operation, Put, Response, Txn};
 use super::guard::{Guard, run_key};
 use super::rows::{Era, WRITES_MAX};
@@ -77,6 +77,10 @@ impl Backend for Etcd {
     async fn count(&self, key: String) -> Result<u64, CatalogError> {
         let get = Operation { get: Some(self.namespace.only(&key)), ..Operation::default() };
         Ok(self.namespace.transact(vec![get]).await?[0].version())
+    }
+
+    async fn members(&self, names: &[String]) -> Vec<Member> {
+        self.namespace.members.poll(names).await
     }
 }
 

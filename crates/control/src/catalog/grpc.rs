@@ -1,22 +1,31 @@
-//! The one call of etcd's that the catalog needs, `KV.Txn`, with the fields that it uses.
+//! The calls of etcd's that the catalog needs, `KV.Txn` and `Cluster.MemberList`, with the fields that it uses.
 //!
 //! The client libraries generate all of etcd's API at build time, and so need `protoc`.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use http_body_util::BodyExt;
+use parking_lot::Mutex;
 use prost::Message;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use super::backend::{CatalogError, Value};
+use super::backend::{CatalogError, Member, Value};
+use super::stamp;
+
+const TXN: &str = "KV/Txn";
+const MEMBER_LIST: &str = "Cluster/MemberList";
 
 /// After this, the next member is asked as well. An election in etcd takes about as long.
 const MEMBER_PATIENCE: Duration = Duration::from_millis(1500);
 /// How long a member's answer is still listened for. A slow flush delays all members alike, and
 /// a second copy of a write would be refused because of the first.
 const ANSWER_TIMEOUT: Duration = MEMBER_PATIENCE.saturating_mul(3);
+/// A member lists the others from its memory, so it needs no flush and no leader.
+const POLL_PATIENCE: Duration = Duration::from_secs(1);
 /// etcd hangs up on a client that pings more often than every five seconds.
 const PING_INTERVAL: Duration = Duration::from_secs(10);
 /// A byte that says "not compressed", and the message's length.
@@ -27,6 +36,9 @@ pub struct Members {
     urls: Vec<String>,
     /// The one that answered last.
     current: AtomicUsize,
+    /// The ids of those that have returned a damaged row. Such a member fails comparisons that the
+    /// others pass, and so misses writes to other rows too. Its replacement has another id.
+    damaged: Mutex<BTreeSet<u64>>,
 }
 
 impl Members {
@@ -39,30 +51,33 @@ impl Members {
             .http2_keep_alive_interval(PING_INTERVAL)
             .build()
             .expect("these settings are valid");
-        let method = |url: &String| format!("{}/etcdserverpb.KV/Txn", url.trim_end_matches('/'));
-        Self { http, urls: urls.iter().map(method).collect(), current: AtomicUsize::new(0) }
+        Self { http, urls: urls.to_vec(), current: AtomicUsize::new(0), damaged: Mutex::default() }
     }
 
     /// Tries each member once, so the operations may be carried out more than once. `None` if a
     /// comparison fails.
     pub async fn transact(&self, txn: Txn) -> Result<Option<Vec<Response>>, CatalogError> {
         let (count, message) = (txn.success.len(), txn.encode_to_vec());
-        let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
         let first = self.current.load(Ordering::Relaxed);
         let mut unasked = (first..self.urls.len()).chain(0..first).peekable();
         let (mut asked, mut failures) = (FuturesUnordered::new(), Vec::new());
-        let (frame, deadline) = (&frame, Instant::now() + ANSWER_TIMEOUT);
+        let (message, deadline) = (&message, Instant::now() + ANSWER_TIMEOUT);
         let mut until = deadline;
         loop {
             if let Some(member) = unasked.next() {
-                asked.push(
-                    async move { (member, self.call(&self.urls[member], frame.clone()).await) },
-                );
+                asked.push(async move {
+                    (member, self.call::<Transacted>(&self.urls[member], TXN, message).await)
+                });
                 until = Instant::now() + MEMBER_PATIENCE;
             }
             let is_last = unasked.peek().is_none();
             match timeout_at(if is_last { until.max(deadline) } else { until }, asked.next()).await
             {
+                Ok(Some((member, Ok(done)))) if self.is_from_damaged(&done) => {
+                    let url = &self.urls[member];
+                    failures
+                        .push(format!("its member at {url} has a damaged row: see RECOVERY.md"));
+                }
                 Ok(Some((member, Ok(done))))
                     if !done.succeeded || done.responses.len() == count =>
                 {
@@ -81,7 +96,37 @@ impl Members {
         Err(CatalogError::Unavailable(format!("etcd: {}", failures.join("; "))))
     }
 
-    async fn call(&self, url: &str, frame: Vec<u8>) -> Result<Transacted, String> {
+    fn is_from_damaged(&self, answer: &Transacted) -> bool {
+        let id = answer.header.as_ref().map_or(0, |header| header.member_id);
+        if !answer.is_sound() {
+            self.damaged.lock().insert(id);
+        }
+        self.damaged.lock().contains(&id)
+    }
+
+    /// Asks each member that has one of these names whether it runs. Those of `baton init` use TLS.
+    pub async fn poll(&self, names: &[String]) -> Vec<Member> {
+        let url = &self.urls[self.current.load(Ordering::Relaxed)];
+        let list = async |url: &str| {
+            timeout(POLL_PATIENCE, self.call::<MemberList>(url, MEMBER_LIST, &[])).await.ok()?.ok()
+        };
+        let mut members = list(url).await.unwrap_or_default().members;
+        members.retain(|it| names.contains(&it.name) && it.client_url.starts_with("https://"));
+        let poll = async |it: Listed| Member {
+            answers: list(&it.client_url).await.is_some(),
+            name: it.name,
+        };
+        join_all(members.into_iter().map(poll).collect::<Vec<_>>()).await
+    }
+
+    async fn call<A: Message + Default>(
+        &self,
+        url: &str,
+        method: &str,
+        message: &[u8],
+    ) -> Result<A, String> {
+        let url = format!("{}/etcdserverpb.{method}", url.trim_end_matches('/'));
+        let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat();
         let request =
             self.http.post(url).header("content-type", "application/grpc").header("te", "trailers");
         let response = request.body(frame).send().await.map_err(|error| error.to_string())?;
@@ -90,14 +135,31 @@ impl Members {
 }
 
 /// A call that fails has no message. It says why among its headers, or over TLS among its trailers.
-async fn read(response: axum::http::Response<reqwest::Body>) -> Result<Transacted, String> {
+async fn read<A: Message + Default>(
+    response: axum::http::Response<reqwest::Body>,
+) -> Result<A, String> {
     let (head, body) = response.into_parts();
     let body = body.collect().await.map_err(|error| error.to_string())?;
     let why =
         body.trailers().into_iter().chain([&head.headers]).find_map(|it| it.get("grpc-message"));
     let why = why.and_then(|why| why.to_str().ok()).unwrap_or("no answer").to_owned();
-    Transacted::decode(body.to_bytes().get(FRAME_HEADER_BYTES..).ok_or(why)?)
+    A::decode(body.to_bytes().get(FRAME_HEADER_BYTES..).ok_or(why)?)
         .map_err(|error| error.to_string())
+}
+
+#[derive(Message)]
+struct MemberList {
+    #[prost(message, repeated, tag = "2")]
+    members: Vec<Listed>,
+}
+
+#[derive(Message)]
+struct Listed {
+    #[prost(string, tag = "2")]
+    name: String,
+    /// The last, if it has several.
+    #[prost(string, tag = "4")]
+    client_url: String,
 }
 
 #[derive(Message)]
@@ -181,11 +243,26 @@ pub struct Put {
 }
 
 #[derive(Message)]
+struct Header {
+    #[prost(uint64, tag = "2")]
+    member_id: u64,
+}
+
+#[derive(Message)]
 pub struct Transacted {
+    #[prost(message, optional, tag = "1")]
+    header: Option<Header>,
     #[prost(bool, tag = "2")]
     pub succeeded: bool,
     #[prost(message, repeated, tag = "3")]
     responses: Vec<Response>,
+}
+
+impl Transacted {
+    fn is_sound(&self) -> bool {
+        let mut pairs = self.responses.iter().flat_map(|it| &it.found).flat_map(|it| &it.pairs);
+        pairs.all(|pair| stamp::is_sound(&pair.value))
+    }
 }
 
 #[derive(Message)]
@@ -235,6 +312,9 @@ mod tests {
             HeaderMap::from_iter([("grpc-message".parse().unwrap(), why.parse().unwrap())]);
         let body = http_body_util::Empty::<axum::body::Bytes>::new()
             .with_trailers(async { Some(Ok(trailers)) });
-        assert_eq!(read(Response::new(reqwest::Body::wrap(body))).await.unwrap_err(), why);
+        assert_eq!(
+            read::<Transacted>(Response::new(reqwest::Body::wrap(body))).await.unwrap_err(),
+            why
+        );
     }
 }

@@ -13,6 +13,7 @@ pub mod rows;
 #[cfg(test)]
 mod scale;
 mod signposts;
+mod stamp;
 #[cfg(test)]
 mod tests;
 mod vacancies;
@@ -26,6 +27,7 @@ use baton_proto::admin::CatalogMark;
 use futures_util::future::try_join_all;
 
 pub use backend::CatalogError;
+pub use backend::Member;
 use backend::{Backend, Swap, Value};
 pub use guard::Guard;
 use guard::{Pass, run_key};
@@ -93,6 +95,11 @@ impl Catalog {
         Ok(self.guard.as_ref().and_then(|(guard, _)| guard.mark()).map_or(0, |mark| mark.era))
     }
 
+    /// Those of its etcd that are named after one of these controllers, as `baton init` and `join` name them.
+    pub async fn members(&self, controllers: &[String]) -> Vec<Member> {
+        self.backend.members(controllers).await
+    }
+
     pub async fn commits_of(&self, run: u64) -> Result<u64, CatalogError> {
         self.backend.count(run_key(run)).await
     }
@@ -117,7 +124,8 @@ impl Catalog {
 
     pub async fn get<R: Row>(&self, key: &str) -> Result<Option<R>, CatalogError> {
         self.admit().await?;
-        self.backend.get(path::<R>(key)).await?.as_ref().map(decode).transpose()
+        let path = path::<R>(key);
+        self.backend.get(path.clone()).await?.map(|value| decode_at(&path, &value)).transpose()
     }
 
     /// The row that a caller has named.
@@ -254,14 +262,12 @@ impl Transaction {
         let values =
             try_join_all(unseen.iter().map(|path| self.catalog.backend.get(path.clone()))).await?;
         self.seen.extend(unseen.into_iter().zip(values));
-        paths.iter().map(|path| self.seen[path].as_ref().map(decode).transpose()).collect()
+        let row = |path: &String| self.seen[path].as_ref().map(|value| decode_at(path, value));
+        paths.iter().map(|path| row(path).transpose()).collect()
     }
 
-    /// Swaps compare values, so each gets a random stamp. Without it a row that was changed and
-    /// changed back would let a late copy of the first change through.
     pub fn put<R: Row>(&mut self, row: &R) {
-        let mut value = serde_json::to_vec(row).expect("rows have plain keys");
-        value.extend(format!(" #{:x}", rand::random::<u64>()).bytes());
+        let value = stamp::add(serde_json::to_vec(row).expect("rows have plain keys"));
         let path = path::<R>(&row.key());
         let is_new = self.seen.get(&path) == Some(&None);
         if let Some((key, value)) = signposts::of(&path).filter(|_| R::IS_LONG && is_new) {
@@ -312,7 +318,20 @@ pub fn path<R: Row>(key: &str) -> String {
     format!("{}/{key}", R::TABLE)
 }
 
+/// A key can rot into another's.
+fn decode_at<R: Row>(at: &str, value: &Value) -> Result<R, CatalogError> {
+    let row: R = decode(value)?;
+    if path::<R>(&row.key()) == at { Ok(row) } else { Err(damaged::<R>()) }
+}
+
+fn damaged<R: Row>() -> CatalogError {
+    CatalogError::Unavailable(format!("a row of its {} is damaged: see RECOVERY.md", R::TABLE))
+}
+
 pub fn decode<R: Row>(value: &Value) -> Result<R, CatalogError> {
+    if !stamp::is_sound(value) {
+        return Err(damaged::<R>());
+    }
     // Unlike `serde_json::from_slice`, this ignores what follows the JSON: the stamp.
     R::deserialize(&mut serde_json::Deserializer::from_slice(value))
         .map_err(|error| CatalogError::Unreadable { table: R::TABLE, why: error.to_string() })

@@ -148,6 +148,43 @@ on_both! {
     many_of_the_largest_transactions_fit_at_once,
     counters_never_repeat_and_always_clear_their_floor,
     a_saved_mark_is_never_lowered,
+    a_row_whose_value_or_key_has_rotted_is_refused,
+}
+
+/// Stores row `x` again, under that key, with its count's digit changed to that one.
+async fn rot(catalog: &Catalog, key: &str, digit: char) {
+    let value = catalog.backend.get(path::<Count>("x")).await.unwrap().unwrap();
+    let value = String::from_utf8(value).unwrap().replace(":2}", &format!(":{digit}}}"));
+    let writes = [(path::<Count>(key), Some(value.into()))].into();
+    assert_eq!(catalog.backend.swap(Swap { expected: [].into(), writes }).await, Ok(true));
+}
+
+/// L1147.
+async fn a_row_whose_value_or_key_has_rotted_is_refused(a: &Catalog, b: &Catalog) {
+    put(a, &count("x", 2)).await;
+    for (key, digit) in [("y", '2'), ("x", '3')] {
+        rot(a, key, digit).await;
+        for read in [b.get::<Count>(key).await, b.transaction().get(key).await] {
+            assert!(read.unwrap_err().to_string().contains("damaged"));
+        }
+    }
+    assert!(b.all::<Count>("").await.unwrap_err().to_string().contains("damaged"));
+}
+
+/// L1147. Two etcds stand for members that differ.
+#[tokio::test]
+async fn a_row_that_has_rotted_in_one_member_is_read_from_another() {
+    let (mut rotten, sound) = (Etcd::start(1).await, Etcd::start(1).await);
+    for etcd in [&rotten, &sound] {
+        put(&etcd.catalog("test"), &count("x", 2)).await;
+    }
+    rot(&rotten.catalog("test"), "x", '3').await;
+    let alone = rotten.catalog("test");
+    for key in ["x", "any other"] {
+        assert!(alone.get::<Count>(key).await.unwrap_err().to_string().contains("damaged"));
+    }
+    rotten.urls.extend(sound.urls.clone());
+    assert_eq!(rotten.catalog("test").get("x").await, Ok(Some(count("x", 2))));
 }
 
 async fn a_commit_writes_nothing_if_a_row_that_it_read_has_changed(a: &Catalog, b: &Catalog) {
