@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Partly fixed. `node check` still passes a drive that is in use, and a second `join` still ignores `--address` and `--controllers`.
 
 ## Who found it
 
@@ -16,12 +16,15 @@ A second `join` with another rack, address and number of cores exited with 0, an
 
 Those commands write before they have checked everything, and keep a config that they find (`baton/src/install/machine.rs`). The check passes over a drive that is in use (`node/src/drives.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+A rack's and a zone's names are checked with the arguments. A node that joins again refuses a rack or a number of cores that differs from its config's.
 
-Check everything before writing anything. Apply or refuse each option.
+## What it cost
 
-## Test
+Nothing.
 
-The cases [`join_again_ignores_options`](../../crates/baton/tests/cases/join_again_ignores_options.sh), [`bad_zone_name_sticks`](../../crates/baton/tests/cases/bad_zone_name_sticks.sh) and [`check_passes_a_busy_drive`](../../crates/baton/tests/cases/check_passes_a_busy_drive.sh) are expected to fail.
+## Tests
+
+The cases [`join_again_ignores_options`](../../crates/baton/tests/cases/join_again_ignores_options.sh) and [`bad_zone_name_sticks`](../../crates/baton/tests/cases/bad_zone_name_sticks.sh).
+[`check_passes_a_busy_drive`](../../crates/baton/tests/cases/check_passes_a_busy_drive.sh) is expected to fail.

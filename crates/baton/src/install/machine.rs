@@ -17,14 +17,16 @@ use crate::error::Error;
 use crate::{remote, role};
 
 const CORES_DEFAULT_MAX: usize = 8;
+/// Says why `join` has left the node stopped. It counts until the node has run.
+const UNREADY: &str = "/etc/baton/node.unready";
 
 #[derive(clap::Args)]
 pub struct Options {
     /// A node's rack; a volume's replicas go to three different ones [default: as before, or the machine's name]
-    #[arg(long)]
+    #[arg(long, value_parser = name)]
     rack: Option<String>,
     /// What a node's rack is in, such as a hall; with three, replicas go to different ones [default: as before]
-    #[arg(long)]
+    #[arg(long, value_parser = name)]
     zone: Option<String>,
     /// How many cores a node uses [default: as before, or half of the machine's, up to 8]
     #[arg(long)]
@@ -43,6 +45,11 @@ pub struct Options {
     no_start: bool,
     #[command(flatten)]
     paths: Paths,
+}
+
+fn name(text: &str) -> Result<String, &'static str> {
+    let rule = "use a short name of letters, digits, `.`, `_` and `-`, which starts with a letter or a digit";
+    baton_proto::is_valid_name(text).then(|| text.into()).ok_or(rule)
 }
 
 /// It is checked before the invitation is used up.
@@ -121,14 +128,16 @@ impl Paths {
         Ok((api, token, config.credentials.join("ca.pem")))
     }
 
+    /// One of the system's users. Another root has none.
+    pub fn user(&self, name: &str) -> Result<Option<uzers::User>, Error> {
+        let missing =
+            || Error::Usage(format!("there is no user {name}: install its package first"));
+        self.is_system().then(|| uzers::get_user_by_name(name).ok_or_else(missing)).transpose()
+    }
+
     /// Hands a file, or a folder and its files, to one of the system's users.
     pub fn give(&self, path: &Path, user: &str) -> Result<(), Error> {
-        if !self.is_system() {
-            return Ok(());
-        }
-        let missing =
-            || Error::Usage(format!("there is no user {user}: install its package first"));
-        let user = uzers::get_user_by_name(user).ok_or_else(missing)?;
+        let Some(user) = self.user(user)? else { return Ok(()) };
         let files = fs::read_dir(path).into_iter().flatten().flatten().map(|file| file.path());
         files.chain([path.to_owned()]).try_for_each(|path| {
             // A link is not followed: the folder's owner could point one anywhere.
@@ -167,23 +176,29 @@ impl Machine {
         Identity::new(role, &self.name)
     }
 
-    /// A node that joins again keeps its config, so no option may say otherwise.
-    pub fn check_node_options(&self) -> Result<(), Error> {
-        let (path, Options { zone, drives, capacity, .. }) =
+    /// A node that joins again keeps its config, so no option may say otherwise. If it was left stopped,
+    /// it stays so, unless its drives are named.
+    pub fn check_node_options(&mut self) -> Result<(), Error> {
+        let (path, Options { rack, zone, cores, drives, capacity, .. }) =
             (self.paths().config(Role::Node), &self.options);
         let Ok(kept) = role::load_config::<baton_node::Config>(&path) else { return Ok(()) };
+        let unready = fs::read_to_string(self.paths().at(UNREADY)).ok();
+        let unready = unready.filter(|_| !baton_daemon::is_labelled(&kept.data));
         let differences = [
+            ("rack", rack.as_ref().is_some_and(|it| *it != kept.rack)),
+            ("cores", cores.is_some_and(|it| it != kept.cores)),
             ("zone", zone.is_some() && *zone != kept.zone),
             ("drives", !drives.is_empty() && !drives.iter().map(Path::new).eq(&kept.drives)),
             ("capacity", capacity.is_some() && *capacity != kept.capacity),
         ];
-        match differences.into_iter().find(|it| it.1) {
-            Some((key, _)) => Err(Error::Conflict(format!(
+        if let Some((key, _)) = differences.into_iter().find(|it| it.1) {
+            return Err(Error::Conflict(format!(
                 "a node that joins again keeps its config: leave --{key} out, or first set `{key}` in {}",
                 path.display()
-            ))),
-            None => Ok(()),
+            )));
         }
+        self.unready_drives = unready.filter(|_| drives.is_empty());
+        Ok(())
     }
 
     /// Returns the address that members dial.
@@ -240,6 +255,7 @@ impl Machine {
             }
             let capacity = self.options.capacity.map(|it| it.min(i64::MAX as u64) as i64);
             config.extend(capacity.map(|it| ("capacity".into(), it.into())));
+            self.note_unready_drives()?;
         }
         // The group comes with the package, which another root may lack.
         if !self.paths().is_system() {
@@ -268,6 +284,17 @@ impl Machine {
                 format!("{name} had the drives {}, which {path} now lists", drives.join(", "))
             }
         });
+    }
+
+    fn note_unready_drives(&self) -> Result<(), Error> {
+        let path = self.paths().at(UNREADY);
+        match &self.unready_drives {
+            Some(why) => baton_daemon::create_folder(self.paths().at("/etc/baton"))
+                .and_then(|()| baton_daemon::write_atomically(&path, why.as_bytes())),
+            None if path.exists() => fs::remove_file(&path),
+            None => Ok(()),
+        }
+        .map_err(Error::file(&path))
     }
 
     /// Why the node must not start yet, and how to go on.

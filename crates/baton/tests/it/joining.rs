@@ -133,6 +133,8 @@ fn a_reinstalled_node_keeps_its_rack_and_cores_and_never_falls_back_on_the_syste
     let (config, said) = join("moved", "--rack r9 --cores 2");
     assert_eq!((config.rack.as_str(), config.cores), ("r9", 2));
     assert!(said.contains("not started, since the controller has not seen which drives"), "{said}");
+    // W1144.
+    assert_eq!(join("moved", "").1.lines().last(), said.lines().last());
 }
 
 #[test]
