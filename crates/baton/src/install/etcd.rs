@@ -5,7 +5,9 @@
 
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
-use std::process::Command;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use baton_net::{Authority, CERTIFICATE_LIFE, unix_s};
@@ -21,8 +23,11 @@ const DATA: &str = "/var/lib/etcd/baton";
 const CLIENT_PORT: u16 = 2379;
 const PEER_PORT: u16 = 2380;
 const LIFE: Duration = CERTIFICATE_LIFE.saturating_mul(100);
-/// etcd refuses a new member for a few seconds after the last one has come.
-const ADD_PATIENCE: Duration = Duration::from_secs(60);
+/// etcd takes a while to start, and refuses a new member for a few seconds after the last one has come.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Sockets in the data folder, for a member that nobody else is to reach. etcd wants a port in each name.
+const SOCKETS: [&str; 2] = ["client:0", "peer:0"];
 
 pub struct Etcd<'a>(&'a Machine);
 
@@ -62,15 +67,118 @@ impl<'a> Etcd<'a> {
     /// Starts an etcd of one member, and returns its clients' URL.
     pub fn found(&self) -> Result<Vec<String>, Error> {
         issue(self.0.paths(), &new_authority()?, self.0.name(), self.0.address())?;
-        self.start("new", &[format!("{}={}", self.0.name(), self.url(PEER_PORT))])?;
+        self.start_alone()?;
         Ok(vec![self.url(CLIENT_PORT)])
+    }
+
+    /// Starts an empty etcd of one member, in place of one that is lost.
+    pub fn found_again(&self) -> Result<(), Error> {
+        let (name, paths) = (self.0.name(), self.0.paths());
+        let config = paths.controller_config()?;
+        if (config.name.as_str(), config.address) != (name, self.0.address()) || !self.is_set_up() {
+            return Err(Error::Conflict(format!(
+                "this machine has not had a member of etcd as {name}, at {}",
+                self.0.address()
+            )));
+        }
+        if self.etcdctl(&config.etcd, &["list"]).is_ok() || !self.is_blank() {
+            return Err(Error::Conflict(format!(
+                "etcd still runs, or has data here. If most members have theirs, mend this one with \
+                 `baton invite {name} --as control --again`, and `join`. Otherwise stop them all, \
+                 remove {}, and try again",
+                paths.at(DATA).display()
+            )));
+        }
+        self.start_alone()
+    }
+
+    fn start_alone(&self) -> Result<(), Error> {
+        let member = format!("{}={}", self.0.name(), self.url(PEER_PORT));
+        if self.is_blank() {
+            self.set_data_aside()?;
+            self.make_data(&member)?;
+        }
+        self.start(&[member])
+    }
+
+    /// Runs etcd until it has founded itself. The unit's settings never let it, or a member that had
+    /// lost its data would found a second etcd beside the first.
+    fn make_data(&self, member: &str) -> Result<(), Error> {
+        let (paths, data) = (self.0.paths(), self.0.paths().at(DATA));
+        baton_daemon::create_folder(&data)
+            .and_then(|()| fs::set_permissions(&data, fs::Permissions::from_mode(0o700)))
+            .map_err(Error::file(&data))?;
+        // The package's folder may be gone too.
+        paths.give(data.parent().expect("DATA has one"), "etcd")?;
+        let [client, peer] = SOCKETS.map(|it| format!("unix://{it}"));
+        // Neither program is to heed the operator's `ETCD_` and `ETCDCTL_` variables.
+        let in_data = |program: &str| {
+            let mut command = Command::new(program);
+            command
+                .current_dir(&data)
+                .env_clear()
+                .envs(std::env::var_os("PATH").map(|it| ("PATH", it)));
+            command
+        };
+        let mut etcd = in_data("etcd");
+        etcd.args(["--name", self.0.name(), "--data-dir", ".", "--initial-cluster", member])
+            .args(["--initial-cluster-token", &format!("{:x}", rand::random::<u64>())])
+            .args([
+                "--initial-advertise-peer-urls",
+                &self.url(PEER_PORT),
+                "--listen-peer-urls",
+                &peer,
+            ])
+            .args(["--advertise-client-urls", &client, "--listen-client-urls", &client])
+            .args(["--logger", "zap", "--log-level", "error"]);
+        if let Some(user) = paths.user("etcd")? {
+            etcd.uid(user.uid()).gid(user.primary_group_id());
+        }
+        let failed = |error: std::io::Error| Error::Program("etcd".into(), error.to_string());
+        let mut etcd = etcd.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().map_err(failed)?;
+        let start = Instant::now();
+        let health = loop {
+            let health =
+                run(in_data("etcdctl").args(["--endpoints", &client, "endpoint", "health"]));
+            if health.is_ok() || start.elapsed() > PATIENCE || !matches!(etcd.try_wait(), Ok(None))
+            {
+                break health;
+            }
+        };
+        let ended = etcd.kill().and_then(|()| etcd.wait_with_output()).map_err(failed)?;
+        SOCKETS.iter().for_each(|socket| _ = fs::remove_file(data.join(socket)));
+        health.map(drop).map_err(|error| {
+            _ = fs::remove_dir_all(data.join("member"));
+            Error::Program(
+                "etcd".into(),
+                format!("{}{error}", String::from_utf8_lossy(&ended.stderr)),
+            )
+        })
+    }
+
+    /// Even a start that is refused leaves an empty database, but no log.
+    fn is_blank(&self) -> bool {
+        fs::exists(self.0.paths().at(DATA).join("member/wal")).is_ok_and(|it| !it)
+    }
+
+    fn set_data_aside(&self) -> Result<(), Error> {
+        let data = self.0.paths().at(DATA);
+        if data.join("member").exists() {
+            let aside = data.with_extension(format!("removed-{}", unix_s()));
+            fs::rename(&data, aside).map_err(Error::file(&data))?;
+        }
+        Ok(())
+    }
+
+    fn is_set_up(&self) -> bool {
+        fs::read_to_string(self.0.paths().at(SETTINGS)).is_ok_and(|it| it.contains(DATA))
     }
 
     /// Starts one more member of the etcd at `urls`, and returns those with its own added.
     pub fn join(&self, authority: &Authority, urls: &[String]) -> Result<Vec<String>, Error> {
         issue(self.0.paths(), authority, self.0.name(), self.0.address())?;
         let (own, start) = (self.url(PEER_PORT), Instant::now());
-        let is_blank = fs::exists(self.0.paths().at(DATA).join("member")).is_ok_and(|it| !it);
+        let is_blank = self.is_blank();
         // An earlier machine's member would keep this one out, and its id is of no use without its data.
         let is_predecessor = |it: &&Member| is_blank && it.name == self.0.name();
         let add = || {
@@ -93,7 +201,7 @@ impl<'a> Etcd<'a> {
         };
         let members = loop {
             match add() {
-                Err(Error::Program(..)) if start.elapsed() < ADD_PATIENCE => {
+                Err(Error::Program(..)) if start.elapsed() < PATIENCE => {
                     std::thread::sleep(Duration::from_secs(1))
                 }
                 result => break result?,
@@ -103,11 +211,12 @@ impl<'a> Etcd<'a> {
             let name = if peer_urls.contains(&own) { self.0.name() } else { name };
             peer_urls.iter().map(|url| format!("{name}={url}")).collect::<Vec<_>>()
         };
-        self.start("existing", &members.iter().flat_map(spell).collect::<Vec<_>>())?;
+        self.start(&members.iter().flat_map(spell).collect::<Vec<_>>())?;
         Ok([self.url(CLIENT_PORT)].into_iter().chain(urls.iter().cloned()).collect())
     }
 
-    /// For a machine that has its config. If its member has been removed meanwhile, it makes a new one.
+    /// For a machine that has its config. If its member has been removed meanwhile, or has lost its data, it
+    /// makes a new one.
     pub fn rejoin(
         machine: &'a Machine,
         authority: &Authority,
@@ -115,20 +224,17 @@ impl<'a> Etcd<'a> {
     ) -> Result<(), Error> {
         let (etcd, paths) = (Self(machine), machine.paths());
         let has_address = paths.controller_config()?.address == machine.address();
-        if !has_address || !fs::read_to_string(paths.at(SETTINGS)).is_ok_and(|it| it.contains(DATA))
-        {
+        if !has_address || !etcd.is_set_up() {
             return Ok(());
         }
         if !paths.etcd_client_credentials().join("cert.pem").exists() {
             issue(paths, authority, machine.name(), machine.address())?;
         }
-        let (own, data) = (etcd.url(PEER_PORT), paths.at(DATA));
+        let own = etcd.url(PEER_PORT);
         let members = etcd.etcdctl(urls, &["list"])?;
-        if !members.iter().any(|it| it.peer_urls.contains(&own) && !it.name.is_empty()) {
-            if data.exists() {
-                let aside = data.with_extension(format!("removed-{}", unix_s()));
-                fs::rename(&data, aside).map_err(Error::file(&data))?;
-            }
+        let is_listed = members.iter().any(|it| it.peer_urls.contains(&own) && !it.name.is_empty());
+        if !is_listed || etcd.is_blank() {
+            etcd.set_data_aside()?;
             etcd.join(authority, urls)?;
         }
         Ok(())
@@ -146,14 +252,13 @@ impl<'a> Etcd<'a> {
         Ok(serde_json::from_slice::<Members>(&printed).map_err(unreadable)?.members)
     }
 
-    fn start(&self, state: &str, members: &[String]) -> Result<(), Error> {
+    fn start(&self, members: &[String]) -> Result<(), Error> {
         let paths = self.0.paths();
         let settings = include_str!("../../../../deploy/config/etcd.env")
             .replace("@NAME@", self.0.name())
             .replace("@CLIENT_URL@", &self.url(CLIENT_PORT))
             .replace("@PEER_URL@", &self.url(PEER_PORT))
             .replace("@MEMBERS@", &members.join(","))
-            .replace("@STATE@", state)
             .replace("@DATA@", &paths.at(DATA).to_string_lossy())
             .replace("@CREDENTIALS@", &paths.at(CREDENTIALS).to_string_lossy());
         let (path, folder) = (paths.at(SETTINGS), paths.at("/etc/default"));

@@ -43,6 +43,9 @@ pub struct Init {
     // journal/catalog.md.
     #[arg(long)]
     etcd: bool,
+    /// Found only etcd anew, on a controller, because most of its members have lost their data
+    #[arg(long, requires = "etcd", conflicts_with = "roles")]
+    again: bool,
     #[command(flatten)]
     options: Options,
 }
@@ -50,6 +53,13 @@ pub struct Init {
 impl Init {
     pub fn run(self) -> Result<(), Error> {
         let mut machine = Machine::new(self.name, self.address, self.options);
+        if self.again {
+            Etcd::on(&machine)?.found_again()?;
+            return output::print(
+                "Founded an empty etcd. Run `baton catalog rebuild`, and then, for each other \
+                 controller, `baton invite NAME --as control --again` and `join`.",
+            );
+        }
         let mut roles = vec![Role::Control];
         roles.extend(self.roles.into_iter().filter(|role| *role != Role::Control));
         roles.iter().try_for_each(|&role| machine.paths().check_unused(role))?;

@@ -12,7 +12,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::harness::{
-    BATON, Background, GIB, Load, Ran, TestCluster, fetch, run, temporary_folder, wait_until,
+    BATON, Background, GIB, Load, PATIENCE, Ran, TestCluster, fetch, run, temporary_folder,
+    wait_until,
 };
 
 const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
@@ -129,15 +130,18 @@ impl Site {
         self.start_units(machine, name);
     }
 
+    /// The command of its member of etcd, if it has one, behind that prefix.
+    fn etcd(&self, machine: &Machine, name: &str, prefix: &str) -> Option<Command> {
+        let settings = fs::read_to_string(self.path(&format!("{name}/etc/default/etcd"))).ok()?;
+        let mut etcd = machine.command(&format!("{prefix} etcd --logger zap --log-level warn"));
+        let settings = settings.lines().filter(|line| line.starts_with("ETCD_"));
+        etcd.envs(settings.filter_map(|line| line.split_once('=')));
+        Some(etcd)
+    }
+
     /// Starts what has been configured, as systemd would.
     fn start_units(&mut self, machine: Machine, name: &str) {
-        let mut commands = Vec::new();
-        if let Ok(settings) = fs::read_to_string(self.path(&format!("{name}/etc/default/etcd"))) {
-            let mut etcd = machine.command("etcd --logger zap --log-level warn");
-            let settings = settings.lines().filter(|line| line.starts_with("ETCD_"));
-            etcd.envs(settings.filter_map(|line| line.split_once('=')));
-            commands.push(etcd);
-        }
+        let mut commands = Vec::from_iter(self.etcd(&machine, name, ""));
         for role in ["control", "node", "host"] {
             let path = self.path(&format!("{name}/etc/baton/{role}.toml"));
             if path.exists() {
@@ -516,6 +520,46 @@ fn a_controller_joins_again_at_another_address_with_its_member_of_etcd() {
 #[test]
 fn a_controller_that_has_lost_all_its_credentials_gets_those_for_etcd_too() {
     join_a_controller_again("c3/var/lib/baton/credentials", None);
+}
+
+/// W1152.
+#[test]
+fn a_controller_whose_member_of_etcd_has_lost_its_data_gets_a_new_one() {
+    join_a_controller_again("c3/var/lib/etcd", None);
+}
+
+/// H1151 and W1152.
+#[test]
+fn a_lost_etcd_is_founded_again_only_on_request_and_its_missing_members_are_named() {
+    let mut site = Site::with_three_controllers();
+    let again = "init c1 --address 10.0.0.1 --etcd --again";
+    site.baton("volume create disk --size 1G").ok();
+    site.set_up(&site.machines["c1"], "c1", again).failed(4, "still runs");
+    site.running.drain(..6).for_each(|it| _ = it.end_with(Signal::KILL));
+    let [c1, c2, c3] = ["c1", "c2", "c3"].map(|name| {
+        fs::remove_dir_all(site.path(&format!("{name}/var/lib/etcd"))).unwrap();
+        site.machines.remove(name).unwrap()
+    });
+    let mut etcd = site.etcd(&c1, "c1", &format!("timeout {}", PATIENCE.as_secs())).unwrap();
+    Ran::from(&mut etcd).failed(1, "cannot fetch cluster info");
+
+    site.set_up(&c1, "c1", again).ok();
+    site.start_units(c1, "c1");
+    wait_until("it was rebuilt", || {
+        site.baton("catalog rebuild");
+        site.baton("volume show disk").code == Some(0)
+    });
+    let status = |site: &Site| site.baton("status").stdout;
+    wait_until("they were missed", || status(&site).contains("etcd answers for c2, c3"));
+    for (machine, name, left) in [(c2, "c2", "etcd answers for c3"), (c3, "c3", "health ok")] {
+        site.set_up(&machine, name, &site.invite(name, "control --again")).ok();
+        site.start_units(machine, name);
+        wait_until(left, || {
+            Vec::from_iter(status(&site).split_whitespace()).join(" ").contains(left)
+        });
+    }
+    site.running.remove(site.running.len() - 2).end_with(Signal::KILL);
+    wait_until("it was missed", || status(&site).contains("etcd answers for c3"));
 }
 
 #[test]

@@ -245,6 +245,11 @@ impl Versions {
         Some(Problem { severity: Severity::Warning, message, advice: advice.into() })
     }
 
+    pub fn controller_names(&self) -> Vec<String> {
+        let controllers = self.members().into_keys().filter(|it| it.role == Role::Control);
+        controllers.map(|it| it.name).collect()
+    }
+
     /// Those that are only cut off from this one have a warning of their own.
     fn absent_controllers(&self) -> Option<Problem> {
         let (mut members, cut_off) = (self.members(), self.fleet.cut_off());

@@ -1,6 +1,7 @@
 //! What is wrong, and what to do about it. It comes from the reports in memory and the indexes
 //! of work under way, so it reads no more of the catalog however many volumes there are.
 
+mod etcd;
 pub mod gauges;
 pub mod holdups;
 pub mod nodes;
@@ -91,6 +92,11 @@ impl Status {
                 waits
             )
         };
+        let catalog = async {
+            let members = etcd::problem(&self.catalog, self.versions.controller_names());
+            let (state, members) = tokio::join!(or_else(self.catalog_problem(), || None), members);
+            Vec::from_iter(state.into_iter().chain(members))
+        };
         // All at once, so that the waits for a catalog which is down don't add up.
         let (nodes, volumes, rebuilding, migrations, rebuild_left_s, catalog, held, risks) = tokio::join!(
             join_all(shown.collect::<Vec<_>>()),
@@ -98,7 +104,7 @@ impl Status {
             or_else(async { self.volume_problems.rebuilding().await.ok() }, || None),
             or_else(async { self.migrations.under_way().await.ok() }, || None),
             or_else(async { self.volume_problems.rebuild_left_s().await.ok()? }, || None),
-            or_else(self.catalog_problem(), || None),
+            catalog,
             async { tokio::join!(self.doubts.problems(), self.holdups.problems()) },
             async {
                 let racks = or_else(self.volume_problems.of_changed_racks(), || None);
