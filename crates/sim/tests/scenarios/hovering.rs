@@ -57,16 +57,34 @@ fn a_target_that_is_only_read_goes_back_to_no_node_that_was_lately_full() {
 fn a_full_target_refuses_no_write_while_it_waits_for_its_followers_room_to_last() {
     tell_with_and_without_parking(&one_volume(), |world, _| {
         rest(world)?;
-        [1, 2].into_iter().for_each(|node| fill_up(world, node, ms(9000)));
+        [1, 2].into_iter().for_each(|node| fill_up(world, node, ms(2000)));
         fill_up(world, TARGET, FOREVER);
-        world.run_for(ms(2000))?;
+        world.run_for(ms(3000))?;
         grow(world, 0);
-        world.run_for(ms(8500))?;
-        assert_eq!(world.refused_for_space(), 1);
-        world.take_longest_stall();
-        grow(world, 1);
+        world.run_for(ms(1))?;
         drain(world, ms(6000))?;
-        assert_eq!((world.refused_for_space(), changes(world)), (1, vec![1]));
+        assert_eq!((world.refused_for_space(), changes(world)), (0, vec![1]));
         Ok(())
     });
+}
+
+/// W1170.
+#[test]
+fn a_target_that_stays_full_hands_over_though_its_followers_room_never_lasts() {
+    for hovering in [&[1][..], &[1, 2]] {
+        tell_in(&one_volume(), |world| {
+            rest(world)?;
+            hovering.iter().for_each(|&node| fill_up(world, node, ms(1200)));
+            fill_up(world, TARGET, FOREVER);
+            for round in 0..3 {
+                world.run_for(ms(1800))?;
+                grow(world, round);
+                world.run_for(ms(1200))?;
+                hovering.iter().for_each(|&node| fill_up(world, node, ms(1200)));
+            }
+            assert_ne!(world.targets(LEAD).last(), Some(&TARGET));
+            assert_stall(world, ms(6000));
+            Ok(())
+        });
+    }
 }

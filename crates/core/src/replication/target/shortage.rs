@@ -100,12 +100,13 @@ impl Shortage {
         let since = *self.since[need as usize].get_or_insert(cx.now);
         // An overwrite does not begin anew a wait that the volume's growth has had already.
         let since = self.since[Need::Growth as usize].map_or(since, |it| it.min(since));
-        need.is_met(cx, group, true) && (cx.now - since < STUCK_AFTER || is_held_down(cx, group))
+        need.is_met(cx, group, true)
+            && (cx.now - since < STUCK_AFTER || is_held_down(cx, group, since))
     }
 
-    /// Whether a write has found no room, and none has found any since.
-    pub fn has_stopped_writes(&self) -> bool {
-        self.since.iter().any(Option::is_some)
+    /// Since when writes have found no room.
+    pub fn since(&self) -> Option<Time> {
+        self.since.into_iter().flatten().min()
     }
 
     /// A host repeats all of its requests when one is turned away, so its latest is enough.

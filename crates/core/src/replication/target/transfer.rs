@@ -21,7 +21,7 @@ use crate::tuning::{ELECTION_TIME, STALL_MAX};
 /// Full nodes have room by turns, whenever a little is freed, and a target that went to whichever had
 /// some would never rest. So a node counts only once its room has lasted this long,
 const HOLD_DOWN: Duration = Duration::from_secs(60);
-/// or this long if writes lack room here. They wait for that, and then for the transfer.
+/// or this long if writes lack room here. Once they have lacked it for as long, any room will do.
 const URGENT_HOLD_DOWN: Duration = STALL_MAX.checked_div(2).expect("two is not zero");
 
 pub struct Transfer {
@@ -55,7 +55,7 @@ impl Target {
         if cx.health().space == Space::Ample {
             return;
         }
-        let may_leave = !group.repaired || others_have_had_room(cx, group, self.hold_down());
+        let may_leave = !group.repaired || others_have_room(cx, group);
         if may_leave && !self.leave_for_room(cx, group) && !group.repaired {
             self.begin_transfer(cx, group, None, |_, _| true);
         }
@@ -64,13 +64,17 @@ impl Target {
     /// Hands over to a follower that has room, if we have none, and says whether it did. That helps even
     /// while we miss the other follower, since the successor may reach it.
     pub(super) fn leave_for_room(&mut self, cx: &mut Context, group: &mut Group) -> bool {
-        let (now, hold_down) = (cx.now, self.hold_down());
+        let (now, hold_down) = (cx.now, self.hold_down(cx.now));
         cx.health().space != Space::Ample
             && self.begin_transfer(cx, group, None, |_, peer| peer.has_had_room_for(now, hold_down))
     }
 
-    fn hold_down(&self) -> Duration {
-        if self.shortage.has_stopped_writes() { URGENT_HOLD_DOWN } else { HOLD_DOWN }
+    fn hold_down(&self, now: Time) -> Duration {
+        match self.shortage.since() {
+            None => HOLD_DOWN,
+            Some(since) if now - since < URGENT_HOLD_DOWN => URGENT_HOLD_DOWN,
+            Some(_) => Duration::ZERO,
+        }
     }
 
     pub fn is_transferring(&self) -> bool {
@@ -167,17 +171,16 @@ impl Target {
     }
 }
 
-/// Whether only the hold-down keeps a full target from handing over. No write is refused for that.
-pub(super) fn is_held_down(cx: &Context, group: &Group) -> bool {
-    cx.health().space != Space::Ample
-        && others_have_had_room(cx, group, Duration::ZERO)
-        && !others_have_had_room(cx, group, URGENT_HOLD_DOWN)
+/// Whether only the hold-down keeps a full target from handing over, when writes have lacked room since
+/// then. No write is refused for that.
+pub(super) fn is_held_down(cx: &Context, group: &Group, since: Time) -> bool {
+    cx.now - since < URGENT_HOLD_DOWN
+        && cx.health().space != Space::Ample
+        && others_have_room(cx, group)
 }
 
 /// Whether those that have make a majority without us.
-fn others_have_had_room(cx: &Context, group: &Group, span: Duration) -> bool {
-    is_quorum(&group.members, |member| {
-        member.id != group.me
-            && cx.peers.reach(member).is_some_and(|peer| peer.has_had_room_for(cx.now, span))
-    })
+fn others_have_room(cx: &Context, group: &Group) -> bool {
+    let has_room = |peer: &Peer| peer.health().space == Space::Ample;
+    is_quorum(&group.members, |it| it.id != group.me && cx.peers.reach(it).is_some_and(has_room))
 }
