@@ -631,12 +631,7 @@ impl Jobs {
                 patch: nothing(Want { extent, ..Want::default() }),
             },
             Task::Merge(ticket, _) => StoreEvent::Merged { ticket, volume },
-            // Without their page they have failed the check.
-            Task::Check(_, blocks) => {
-                let data = engine.index().volume(volume).map().extent(key.1).row.data;
-                engine.stats_mut().scrubbed_blocks += (blocks & data).len();
-                return self.note_checked(engine, key, blocks);
-            }
+            Task::Check(_, blocks) => return self.note_checked(engine, key, blocks),
             Task::Lengthen(_)
             | Task::Vacate(..)
             | Task::Rewrite(..)
