@@ -13,7 +13,7 @@ A vote is durable before it is sent, and is flushed behind its store's whole que
 | Double the limit with each lost try | Not built alone. The first tries are then always lost, and each costs two more trips through the queues |
 | Have heartbeats tell of the queue | It needs a new version, and so would not help until a cluster is finalised |
 | Ask for votes before the candidate's own is flushed | It saves a third of the wait. But a candidate that restarted could stand twice in one epoch with two logs, and count a vote that was held for the first |
-| Give up only an election that can't be won | Chosen |
+| Wait on while nobody has refused | Chosen |
 
 | In the simulator, with waits of 6 s before the fault | Before | After |
 | --- | --- | --- |
@@ -30,3 +30,5 @@ The bound and the doubling allowance are there for a voter that ignores the requ
 ## What went wrong
 
 Our first two stories passed without the fix. The simulator's hosts keep most of a backlog to themselves, so its stores queue fewer commits than the real ones did.
+
+At first a candidate that one voter had refused still waited for the other. An independent tester cut a target off for 1.5 s beside a follower of 2 MB/s: 9 runs of 33 waited for 7 to 9.9 s, where the worst of eight on 0.4.0 was 5.9. Any refusal now ends the extra patience.

@@ -19,7 +19,7 @@ A transfer gave up as early, served on, and so left its successor with too short
 
 ## Fix
 
-[An election that can still be won is not given up.](../patient-elections.md) Nobody stands, or backs a pre-vote, while its own vote is queued. A candidate waits for each voter that has not refused, for up to 32 of that one's flushes, and for an allowance that doubles with each epoch.
+[An election that only waits for drives is not given up.](../patient-elections.md) Nobody stands, or backs a pre-vote, while its own vote is queued. A candidate that nobody has refused waits for up to 32 of a voter's flushes, and for an allowance that doubles with each epoch.
 A target that has told its successor to stand waits as long, and repeats the order.
 
 ## What it cost

@@ -413,26 +413,21 @@ impl Election {
         }
     }
 
-    /// Whether this epoch's election can still be won, with votes that are on their way to the drives.
+    /// Whether this epoch's election only waits for votes that are on their way to the drives.
     /// We then start no other and back no other, since its votes would only queue behind these.
     fn awaits_votes(&self, cx: &Context, group: &Group) -> bool {
         if let Some(id) = group.unflushed_vote(cx) {
             return id == group.me
                 || group.member(id).is_some_and(|it| cx.peers.reach(it).is_some());
         }
-        if !group.is_candidate() {
+        // A voter that has refused may back us in another epoch, sooner than a slow one does in this.
+        if !group.is_candidate() || group.was_refused_a_vote() {
             return false;
         }
         // It doubles with each epoch, for the delays that no peer reports.
         let doubling = 2u32.saturating_pow(self.candidacies.saturating_sub(1));
         let allowance = ELECTION_TIME.saturating_mul(doubling).min(STALL_MAX);
-        // A voter that has refused may back us in another epoch, sooner than one whose log is stuck.
-        let is_refused = group.other_voters().any(|it| group.has_refused_vote(it.id));
-        group.has_majority(|voter| {
-            let is_in_time = |peer| cx.now - self.requested_at < allowance + queue_time(peer);
-            cx.peers.reach(voter).is_some_and(is_in_time)
-                && !(group.has_refused_vote(voter.id) || (is_refused && is_stuck(cx, voter)))
-        })
+        group.reaches_majority(cx, |peer| cx.now - self.requested_at < allowance + queue_time(peer))
     }
 
     /// Decides whether a pre-vote goes on to the Raft library, which may then grant it.

@@ -150,9 +150,9 @@ impl Group {
         self.raft.state == StateRole::Candidate
     }
 
-    /// Whether that voter has turned this candidate down.
-    pub fn has_refused_vote(&self, voter: ReplicaId) -> bool {
-        self.raft.prs().votes().get(&voter.0) == Some(&false)
+    /// Whether any voter has turned this candidate down.
+    pub fn was_refused_a_vote(&self) -> bool {
+        self.raft.prs().votes().values().any(|is_granted| !is_granted)
     }
 
     /// Whom it has voted for, while that is not yet on its disk, and so has not been sent.
