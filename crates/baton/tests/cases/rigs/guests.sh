@@ -19,7 +19,7 @@ relays() { ss -xpH | grep -F "/c/$1/" | grep -o 'pid=[0-9]*' | cut -d= -f2 | sor
   grep -qa relay "/proc/$pid/cmdline" && echo "$pid"; done; }
 # assemble NAME [OPTIONS]: makes the boot sector NAME.bin.
 assemble() { as --32 "${@:2}" -o "$1.o" "$HERE/$1.S" && ld -m elf_i386 -Ttext 0x7c00 -e 0x7c00 --oformat binary -o "$1.bin" "$1.o"; }
-counter() { assemble counter --defsym BUSY=0 --defsym DRIVE=0x80; }
+counter() { assemble counter --defsym BUSY="${1:-0}" --defsym DRIVE=0x80; } # With 1, it never idles.
 # writer VOLUME: makes a volume whose boot sector keeps writing to new places.
 writer() { must assemble writer; must b volume import "$1" writer.bin --size 8G --host h1; }
 seed() { # seed VOLUME [SIZE]
