@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed. Such backups that have been made stay until they are deleted.
 
 ## Who found it
 
@@ -16,12 +16,14 @@ Two nodes paused for 6 s as a VM's disk was disconnected. The default schedule b
 
 `wanted` (`control/src/backups/schedules.rs`) does not exempt the names of attachments that were set aside, as `rebuilt_jobs` does.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+The default schedule passes over the attachments of disks that are set aside (`stopped::is_vm`).
 
-Exempt them there too.
+## What it cost
 
-## Test
+Nothing.
 
-The case [`set_aside_disk_is_backed_up_as_a_vm`](../../crates/baton/tests/cases/set_aside_disk_is_backed_up_as_a_vm.sh) is expected to fail.
+## Tests
+
+The unit test `a_disk_that_is_set_aside_is_no_vm`, and the case [`set_aside_disk_is_backed_up_as_a_vm`](../../crates/baton/tests/cases/set_aside_disk_is_backed_up_as_a_vm.sh).

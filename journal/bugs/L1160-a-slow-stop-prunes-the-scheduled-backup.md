@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed for a stop. By reading, the backup that a restart makes due still counts as a scheduled one, and so does one after a disk is unplugged and at once deleted.
 
 ## Who found it
 
@@ -16,12 +16,14 @@ A VM's data went bad, and it was stopped as Cinder does it: one disk, and 3 s la
 
 Since L906's fix, the first disconnect makes a backup due (`control/src/backups/job.rs`). The VM still has an attachment, so that backup is not marked as made after a stop, and pruning counts it as the day's scheduled one. The backups that a restart makes due would do the same.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+A worker marks the first backup that finds a disk unplugged as it marks a stopped VM's, so it pushes out no scheduled one.
 
-Mark every backup that an event, and not the period, has made due.
+## What it cost
 
-## Test
+The rules may keep more backups of a VM that gives up disks.
 
-The case [`slow_stop_prunes_the_scheduled_backup`](../../crates/baton/tests/cases/slow_stop_prunes_the_scheduled_backup.sh) is expected to fail.
+## Tests
+
+The unit test `only_the_first_backup_after_an_unplug_may_be_of_a_stop`, and the case [`slow_stop_prunes_the_scheduled_backup`](../../crates/baton/tests/cases/slow_stop_prunes_the_scheduled_backup.sh).

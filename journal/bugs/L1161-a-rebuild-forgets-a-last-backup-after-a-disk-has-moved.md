@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,14 @@ A VM gave a disk to another, and was backed up without it. Later it wrote and st
 
 The moved disk's label still names its last VM, with the same generation as the labels of the stop. `rebuilt_jobs` (`control/src/backups/stopped.rs`) puts that volume in the job, and `is_whole` then says that the VM is gone.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+A rebuilt job does not know which volumes its VM had at its stop, so it backs up whatever is still the VM's. See L1162.
 
-Leave out volumes that are attached to another VM.
+## What it cost
 
-## Test
+After a rebuild, a VM that is partly deleted may get a last backup of the rest.
 
-The case [`rebuild_after_a_moved_disk`](../../crates/baton/tests/cases/rebuild_after_a_moved_disk.sh) is expected to fail.
+## Tests
+
+The unit test `a_vm_is_gone_only_without_a_volume_that_it_is_known_to_have_had_at_its_stop`, and the case [`rebuild_after_a_moved_disk`](../../crates/baton/tests/cases/rebuild_after_a_moved_disk.sh).

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,14 @@ While no worker ran, a VM had a disk plugged in and unplugged, wrote to its root
 
 Until its next backup, a VM that has gained a disk keeps in its job the volumes that have left (`Job::set_volumes`). `is_whole` (`control/src/backups/schedules.rs`) needs all of the job's volumes.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+From version 22 a job records the volumes that its VM last ran with, and only the loss of one of those ends it (`Job::is_gone_with`). Where that is not known, and the job may hold former disks, whatever is left is backed up. That rule alone was tried first, but a VM that was really deleted then kept its job.
 
-Let only the volumes that the VM had at its stop decide whether it is gone, or back up whatever is left.
+## What it cost
 
-## Test
+A field in a job's row, from version 22. Before that, or after a rebuild, a VM that is partly deleted may get a last backup of the rest.
 
-The case [`deleted_former_disk_cancels_a_backup`](../../crates/baton/tests/cases/deleted_former_disk_cancels_a_backup.sh) is expected to fail.
+## Tests
+
+The unit test `a_former_disk_that_goes_to_another_vm_cancels_no_last_backup`, and the case [`deleted_former_disk_cancels_a_backup`](../../crates/baton/tests/cases/deleted_former_disk_cancels_a_backup.sh).

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed for a stopped VM. By reading, a running VM still drops an unplugged disk that has been unavailable for two backups an hour apart.
 
 ## Who found it
 
@@ -16,12 +16,14 @@ Two nodes of a VM's data disk were down for a minute, and the VM was stopped one
 
 The backup in between notes the disk as unplugged, though it lacks it. `Members::add` (`baton/src/backups/membership.rs`) then no longer insists on it, and the job has dropped it too.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+A stopped VM's last backup insists on each disk whose last writes the previous backup lacks. It fails, `status` says so, and it is tried again every 15 s, not every 5 minutes.
 
-A backup that leaves a disk out should not settle what is owed.
+## What it cost
 
-## Test
+While that disk is unavailable and not deleted, the other disks get no last backup either.
 
-The case [`last_backup_gives_up_on_a_disk`](../../crates/baton/tests/cases/last_backup_gives_up_on_a_disk.sh) is expected to fail.
+## Tests
+
+The unit test `a_last_backup_insists_on_a_disk_whose_last_writes_are_in_none`, and the case [`last_backup_gives_up_on_a_disk`](../../crates/baton/tests/cases/last_backup_gives_up_on_a_disk.sh).

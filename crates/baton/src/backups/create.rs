@@ -46,9 +46,9 @@ pub struct Create {
     /// Begin a new repository, though this cluster has made backups to one in that place
     #[arg(long)]
     pub new_repository: bool,
-    /// A schedule asks for it because the VM has stopped.
+    /// If a schedule asks for it: whether the VM has stopped.
     #[arg(skip)]
-    pub is_after_stop: bool,
+    pub has_stopped: Option<bool>,
 }
 
 /// What the repository had before the snapshot was taken.
@@ -237,7 +237,9 @@ impl Create {
                 disks,
                 left_out,
                 never_included,
-                is_after_stop: self.is_after_stop,
+                is_after_stop: self
+                    .has_stopped
+                    .is_some_and(|it| it || members.has_newly_unplugged()),
                 unplugged: members.unplugged(&snapshot.created),
                 evidence,
             };

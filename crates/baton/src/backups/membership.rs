@@ -112,7 +112,8 @@ impl Members {
             self.unplugged.insert(name.clone(), (revision, noted.map(|it| it.since.clone())));
         }
         // A stopped VM has no later backup. So this one fails and is tried again, if need be.
-        if can_be_read || !is_running && noted.is_none() && has_room {
+        let is_saved = noted.is_some() && last.is_some_and(|it| it.disk(&name).is_some());
+        if can_be_read || !is_running && !is_saved && has_room {
             self.detached.insert(name.clone(), revision);
             self.names.push(name);
         } else {
@@ -146,6 +147,11 @@ impl Members {
             lacked: [&self.lacked[..], &detached].concat(),
             ..self.clone()
         })
+    }
+
+    /// Whether the VM has given up a disk since its last backup, as it may do when it begins to stop.
+    pub fn has_newly_unplugged(&self) -> bool {
+        self.unplugged.values().any(|(_, since)| since.is_none())
     }
 
     /// For the manifest of a snapshot that was created at that time.
@@ -255,6 +261,40 @@ mod tests {
     use serde_json::{from_value, json};
 
     use super::*;
+
+    /// Adds an unavailable volume, given the last backup's `disks` and `unplugged`.
+    fn with_a_disk_away(is_running: bool, is_saved: bool, is_noted: bool) -> Members {
+        let volume = json!({
+            "name": "data", "id": 1, "revision": 7, "size_bytes": 0, "used_bytes": 0,
+            "generation": 0, "epoch": 0, "replicas": [], "health": "unavailable", "limits": {},
+        });
+        let disk = json!({ "volume": "data", "size_bytes": 0, "data_bytes": 0, "pages": {} });
+        let noted = json!({ "data": { "revision": 7, "since": "2027-01-01T00:00:00Z" } });
+        let last = json!({
+            "id": "20270101T000000.000Z-000000", "read_bytes": 0, "sent_bytes": 0,
+            "origin": { "snapshot": "s", "id": 1, "created": "2027-01-01T00:00:00Z" },
+            "disks": Vec::from_iter(is_saved.then_some(disk)),
+            "unplugged": if is_noted { noted } else { json!({}) },
+        });
+        let (mut members, last) = (Members::default(), from_value(last).unwrap());
+        members.add(from_value(volume).unwrap(), Some(&last), is_running, false, true);
+        members
+    }
+
+    /// L1163.
+    #[test]
+    fn a_last_backup_insists_on_a_disk_whose_last_writes_are_in_none() {
+        assert_eq!(with_a_disk_away(false, false, true).names, ["data"]);
+        assert_eq!(with_a_disk_away(false, true, true).lacked, ["data"]);
+        assert_eq!(with_a_disk_away(true, false, true).lacked, ["data"]);
+    }
+
+    /// L1160.
+    #[test]
+    fn only_the_first_backup_after_an_unplug_may_be_of_a_stop() {
+        assert!(with_a_disk_away(true, true, false).has_newly_unplugged());
+        assert!(!with_a_disk_away(true, true, true).has_newly_unplugged());
+    }
 
     #[test]
     fn a_volume_leaves_the_backups_once_its_vm_has_run_without_it_for_an_hour() {

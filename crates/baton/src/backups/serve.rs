@@ -193,7 +193,7 @@ impl Worker<'_> {
             supersedes: Vec::new(),
             full: false,
             new_repository: false,
-            is_after_stop: job.stopped,
+            has_stopped: Some(job.stopped),
         };
         let backup = create.back_up(self.api, vm, Some(job), damage.clone(), interruptions).await;
         // Each kind of bucket has its own way to say that it is full.

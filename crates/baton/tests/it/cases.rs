@@ -87,10 +87,10 @@ cases! {
     #[ignore = "slow"] reboot_needs_both_peers_at_once { known_bug!("T990" fails with "with a majority in reach"); }
     #[ignore = "it is timed"] remnant_drops_deep_reads { known_bug!("T991" fails with "256 reads of 64 KiB took"); }
     #[ignore = "a guest"] move_in_stores_zeros { known_bug!("T992" fails with "MiB after move-in"); }
-    #[ignore = "it waits for set times"] slow_stop_prunes_the_scheduled_backup { known_bug!("L1160" fails with "has cost the only backup"); }
-    #[ignore = "it waits for set times"] rebuild_after_a_moved_disk { known_bug!("L1161" fails with "are in no backup"); }
-    #[ignore = "it waits for set times"] deleted_former_disk_cancels_a_backup { known_bug!("L1162" fails with "are in no backup"); }
-    #[ignore = "slow"] last_backup_gives_up_on_a_disk { known_bug!("L1163" fails with "are in no backup"); }
+    #[ignore = "it waits for set times"] slow_stop_prunes_the_scheduled_backup {}
+    #[ignore = "it waits for set times"] rebuild_after_a_moved_disk {}
+    #[ignore = "it waits for set times"] deleted_former_disk_cancels_a_backup {}
+    #[ignore = "slow"] last_backup_gives_up_on_a_disk {}
     #[ignore = "it waits for set times"] former_disk_stops_a_standby { known_bug!("H1164" fails with "the standby has stopped"); }
     #[ignore = "slow"] force_shuts_out_a_full_machine { known_bug!("H1140" fails with "and a write gets"); }
     #[ignore = "slow"] worker_keeps_its_first_ca { known_bug!("H1145" fails with "no backup in"); }
@@ -104,7 +104,7 @@ cases! {
     #[ignore = "slow"] parked_zeroing_blocks_others { known_bug!("T1106" fails with "overlaps nothing"); }
     #[ignore = "a heavy load"] deep_queue_starves_on_a_full_link { known_bug!("T1108" fails with "a small write waited"); }
     #[ignore = "slow"] bucket_withholds_more_than_parity_mends { known_bug!("W1142" fails with "one bit has cost the backup"); }
-    #[ignore = "slow"] set_aside_disk_is_backed_up_as_a_vm { known_bug!("H1165" fails with "so web has no standby"); }
+    #[ignore = "slow"] set_aside_disk_is_backed_up_as_a_vm {}
     #[ignore = "needs QEMU 10"] paused_guest_cannot_be_loaded { known_bug!("H1180" fails with "can't be loaded"); }
     #[ignore = "a guest"] finish_does_not_wake_the_guest { known_bug!("T1181" fails with "write still waits"); }
     #[ignore = "it writes 700 MiB"] revocation_counts_a_dead_drive { known_bug!("L1190" fails with "has stopped for good"); }

@@ -3,7 +3,7 @@
 //! A job's times vouch for a VM only while they are of the volumes that it has now, and are not from
 //! the future. They outlast a detach.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_api::{self as api, BACKUP_CLAIM_S, BackupReport, BackupSchedule};
 use baton_proto::{Since, VolumeId};
@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::TEXT_CHARS_MAX;
 
 const RETRY_MS_MAX: u64 = 5 * 60 * 1000;
+/// A stopped VM's volumes may soon be deleted, so its last backup is tried again sooner.
+const STOPPED_RETRY_MS_MAX: u64 = 15 * 1000;
 /// Controllers' clocks may differ by this much before a time counts as being from the future.
 const SKEW_MS_MAX: u64 = 60 * 1000;
 /// A detached VM's job is kept for this long, or for two periods if that is longer.
@@ -40,6 +42,9 @@ pub struct Job {
     /// From the VM's detach until the job rests.
     #[serde(default)]
     stop: Since<21, Option<Stop>>,
+    /// The volumes that the VM was last seen to run with. Empty if they are not known.
+    #[serde(default)]
+    attached: Since<22, BTreeSet<VolumeId>>,
 }
 
 /// How far the backup of a detached VM's last writes has come.
@@ -72,6 +77,7 @@ impl Job {
             volumes: Since::default(),
             rests_since_ms: Since::default(),
             stop: Since::default(),
+            attached: Since::default(),
         }
     }
 
@@ -113,6 +119,20 @@ impl Job {
     /// For a volume that has left the VM, and has been deleted or given to another.
     pub fn forget_volume(&mut self, id: VolumeId) {
         self.volumes.0.remove(&id);
+    }
+
+    pub fn set_attached(&mut self, volumes: BTreeSet<VolumeId>) {
+        self.attached.0 = volumes;
+    }
+
+    /// Whether a detached VM is gone, if these of its volumes are left: it has lost one that it had at
+    /// its stop. If nothing tells which those were, it is owed a backup of whatever is left.
+    pub fn is_gone_with<T>(&self, left: &BTreeMap<VolumeId, T>) -> bool {
+        let at_stop = match self.attached.0.is_empty() && self.last_ms.is_some() {
+            true => &self.volumes.0,
+            false => &self.attached.0,
+        };
+        left.is_empty() || at_stop.iter().any(|id| !left.contains_key(id))
     }
 
     /// Only its volumes tell a VM that comes back from a new one of that name.
@@ -179,7 +199,8 @@ impl Job {
             _ => self.since_ms.min(now_ms),
         };
         let failure = self.failure.as_ref().filter(|(at, _)| !self.is_future(*at, now_ms));
-        let retry = failure.map_or(0, |(at, _)| at + RETRY_MS_MAX.min(period / 8));
+        let pause_max = if self.is_stopped() { STOPPED_RETRY_MS_MAX } else { RETRY_MS_MAX };
+        let retry = failure.map_or(0, |(at, _)| at + pause_max.min(period / 8));
         planned.max(retry)
     }
 
@@ -321,6 +342,16 @@ mod tests {
             job.report(&report("w", true), now);
             assert_eq!([job.is_free_and_due(now), job.is_overdue(now)], [!counts; 2]);
         }
+    }
+
+    /// L1161. A rebuilt job does not know which of its volumes the VM had at its stop.
+    #[test]
+    fn a_vm_is_gone_only_without_a_volume_that_it_is_known_to_have_had_at_its_stop() {
+        let (mut job, left) = (daily("vm"), BTreeMap::from([(VolumeId(1), ())]));
+        job.set_volumes([VolumeId(1), VolumeId(2)].into());
+        assert!(!job.is_gone_with(&left) && job.is_gone_with::<()>(&BTreeMap::new()));
+        job.set_attached(job.volumes().clone());
+        assert!(job.is_gone_with(&left));
     }
 
     /// L414.

@@ -181,15 +181,15 @@ impl Schedules {
             self.change(vm, |job| is_ready && job.claim(worker, now_ms())).await?;
         let row: Job = self.catalog.known("backup-job", vm).await?;
         let volumes = detached_volumes(&self.catalog, &row).await?;
-        if !is_granted || job.stopped && volumes.len() < row.volumes().len().max(1) {
+        if !is_granted || job.stopped && row.is_gone_with(&volumes) {
             return Err(Failure::BackupNotDue(vm.to_owned()));
         }
         Ok(BackupJob { volumes: volumes.into_values().map(|it| it.name).collect(), ..job })
     }
 
-    /// Whether a detached VM still has its volumes. It is gone once any is deleted, or has been another's.
-    async fn is_whole(&self, job: &Job) -> Result<bool> {
-        Ok(detached_volumes(&self.catalog, job).await?.len() == job.volumes().len().max(1))
+    /// A detached VM loses a volume that is deleted, or has been another's.
+    async fn is_gone(&self, job: &Job) -> Result<bool> {
+        Ok(job.is_gone_with(&detached_volumes(&self.catalog, job).await?))
     }
 
     pub async fn report(&self, vm: &str, report: &BackupReport) -> Result<BackupJob> {
@@ -332,7 +332,7 @@ impl Schedules {
         let (version, mut left) = (self.versions.in_force(), None);
         let life = match old.as_ref().filter(|job| !job.is_resting()) {
             _ if is_attached => Life::Attached,
-            Some(job) if version >= Version::LAST_BACKUPS && self.is_whole(job).await? => {
+            Some(job) if version >= Version::LAST_BACKUPS && !self.is_gone(job).await? => {
                 Life::Stopped
             }
             _ => Life::Gone,
@@ -391,6 +391,9 @@ impl Schedules {
         let attachment = self.catalog.get::<Attachment>(&job.attachment).await?;
         if let Some(volumes) = attachment.as_ref().and_then(volumes_of) {
             job.set_volumes(volumes.clone());
+            if self.versions.in_force() >= Version::LAST_VM_LABELS {
+                job.set_attached(volumes.clone());
+            }
             for id in job.volumes() - &volumes {
                 let found = self.catalog.volume(id).await?;
                 if !found.is_some_and(|it| stopped::belongs_to(&it, &job.attachment)) {
@@ -475,8 +478,9 @@ pub async fn note_run(
     if let Some(mut job) = new.filter(|new| !is_other(new)) {
         // A row of version 19 learns its volumes from its last backup's snapshot.
         if !job.volumes().is_empty() || job.last_ms().is_none() {
-            job.set_volumes(volumes);
+            job.set_volumes(volumes.clone());
         }
+        job.set_attached(volumes);
         transaction.put(&job);
     }
     Ok(())
@@ -498,7 +502,7 @@ fn wanted(
     default: Option<&BackupSchedule>,
     life: Life,
 ) -> Option<Job> {
-    let default = default.filter(|_| !baton_api::is_scaffolding(vm));
+    let default = default.filter(|_| stopped::is_vm(vm));
     let (schedule, now) = (own.or(default).filter(|it| it.every_s > 0)?, now_ms());
     let schedule = &without_id(schedule.clone());
     let old = old.filter(|job| job.schedule.repository == schedule.repository).cloned();
@@ -569,6 +573,38 @@ mod tests {
             let claimed = schedules.claim("db", "w").await.map(|it| it.volumes.join(" ")).ok();
             assert_eq!(claimed.as_deref(), attachment.is_none().then_some("root data"));
         }
+    }
+
+    /// H1165.
+    #[test]
+    fn a_disk_that_is_set_aside_is_no_vm() {
+        let default = from_value(json!({ "repository": "/r", "every_s": 86_400 })).unwrap();
+        let has_job = |vm: &str| wanted(vm, None, None, Some(&default), Life::Attached).is_some();
+        assert!(!has_job(&baton_plan::aside::name("web", VolumeId(1))));
+        assert!(has_job("leaving-party"));
+    }
+
+    /// L1162.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_former_disk_that_goes_to_another_vm_cancels_no_last_backup() {
+        let rig = Rig::new().await;
+        let (schedules, attachments) = (&rig.calls.schedules, &rig.calls.attachments);
+        let default = from_value(json!({ "repository": "/r", "every_s": 86_400 })).unwrap();
+        let mut job = Job::new("db", &default, now_ms());
+        for name in ["root", "spare"] {
+            rig.add_volume(name).await;
+        }
+        job.set_volumes([VolumeId(1), VolumeId(2)].into());
+        job.set_volumes([VolumeId(1)].into());
+        job.set_attached([VolumeId(1)].into());
+        let mut transaction = rig.catalog.transaction();
+        transaction.put(&default);
+        transaction.put(&job);
+        transaction.commit().await.unwrap();
+        let new = json!({ "name": "web", "host": "h1", "volumes": ["spare"] });
+        attachments.attach(&from_value(new).unwrap()).await.unwrap();
+        schedules.survey().await.unwrap();
+        assert_eq!(schedules.claim("db", "w").await.unwrap().volumes, ["root"]);
     }
 
     /// L466.

@@ -26,6 +26,12 @@ pub fn is_set_aside(volume: &Volume) -> bool {
     volume.attachment.as_deref().is_some_and(|it| it.starts_with(aside::PREFIX))
 }
 
+/// Whether an attachment of that name is a VM's, and not one that Baton has made for itself.
+pub fn is_vm(name: &str) -> bool {
+    let is_hex = |it: &str| it.len() >= 10 && it.chars().all(|c| c == '-' || c.is_ascii_hexdigit());
+    !is_scaffolding(name) && !name.strip_prefix(aside::PREFIX).is_some_and(is_hex)
+}
+
 fn is_detached(volume: &Volume) -> bool {
     volume.attachment.as_deref().is_none_or(is_scaffolding) || is_set_aside(volume)
 }
@@ -105,7 +111,7 @@ pub fn rebuilt_jobs(schedules: &[BackupSchedule], contents: &Contents) -> Vec<Jo
     for vm in schedules.iter().filter_map(|it| it.attachment.as_deref()) {
         vms.remove(vm);
     }
-    vms.retain(|vm, _| !is_scaffolding(vm) && !vm.starts_with(aside::PREFIX));
+    vms.retain(|vm, _| is_vm(vm));
     let job = |(vm, volumes)| {
         let mut job = Job::new(vm, &super::schedules::without_id(default.clone()), now_ms());
         job.set_volumes(volumes);
