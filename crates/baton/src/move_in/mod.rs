@@ -186,12 +186,12 @@ impl Run<'_> {
             }
         };
         check_serves(&attachment.exports, name, host).await?;
-        let to_move = |Copy { volume, source, .. }: &Copy| {
+        let to_move = |Copy { target, volume, source, .. }: &Copy| {
             let socket = attachment.exports.get(volume).and_then(|it| socket_of(it));
             let socket =
                 socket.ok_or_else(|| Error::Conflict(format!("{volume} has no NBD export")))?;
             let to = Export { volume: volume.clone(), socket: socket.into() };
-            Ok(Move { from: source.clone(), to })
+            Ok(Move { target: target.clone(), from: source.clone(), to })
         };
         copies.iter().map(to_move).collect()
     }
@@ -258,7 +258,7 @@ impl Run<'_> {
             let moves = running.noted();
             // libvirt may still show the copy of a disk that has switched.
             let unswitched =
-                Vec::from_iter(moves.iter().filter(|it| running.disk_on(&it.to).is_none()));
+                Vec::from_iter(moves.iter().filter(|it| running.switched(it).is_none()));
             for disk in running.disks().filter(|it| it.is_mirrored) {
                 if copies.iter().any(|it| it.target == disk.target)
                     && unswitched.iter().any(|it| it.from == disk.source)
@@ -294,7 +294,7 @@ impl Run<'_> {
         let switched = match Running::look(&self.domain).await? {
             Some(running) => {
                 let noted = running.noted().into_iter();
-                noted.filter(|it| running.disk_on(&it.to).is_some()).collect()
+                noted.filter(|it| running.switched(it).is_some()).collect()
             }
             None => confirmed.to_vec(),
         };
@@ -319,10 +319,8 @@ impl Run<'_> {
                 self.finish(&volume).await?;
             }
         }
-        for Move { to, .. } in &switched {
-            if let Some(Disk { target, .. }) =
-                running.disk_on(to).filter(|it| it.export.as_ref() != Some(to))
-            {
+        for it @ Move { target, to, .. } in &switched {
+            if running.switched(it).is_some_and(|it| it.export.as_ref() != Some(to)) {
                 return Err(Error::Unfinished(format!(
                     "{target} is on its volume, but libvirt has missed that switch. Don't save or migrate \
                      {name}: it would go on with the stale disk. Shut it down, start it on the volume, and \
@@ -332,12 +330,12 @@ impl Run<'_> {
         }
 
         let (noted, next) = (running.noted(), Definition::next(&self.domain).await?);
-        for it @ Move { from, to } in
+        for it @ Move { target, from, to } in
             noted.iter().chain(confirmed).filter(|it| !switched.contains(it))
         {
             let is_gone = running.definition.uses_of(from) == 0;
             if confirmed.contains(it)
-                || running.disks().any(|it| it.export.as_ref() == Some(to))
+                || running.disks().any(|it| it.target == *target && it.export.as_ref() == Some(to))
                 || is_gone && next.iter().any(|it| it.uses_of(from) > 0)
             {
                 return Err(Error::Conflict(format!(

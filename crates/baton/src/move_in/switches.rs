@@ -24,6 +24,8 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Move {
+    /// In the running domain. The definition may give the disk another.
+    pub target: String,
     pub from: Source,
     pub to: Export,
 }
@@ -54,7 +56,7 @@ impl Running {
             let disks = definition.disks().into_iter().map(with_file).collect();
             let running = Self { definition, disks };
             let moves = running.noted();
-            let is_behind = |it: &Move| running.disk_on(&it.to).is_some_and(|it| it.is_mirrored);
+            let is_behind = |it: &Move| running.switched(it).is_some_and(|it| it.is_mirrored);
             if look == LOOKS_MAX || !moves.iter().any(is_behind) {
                 return Ok(Some(running));
             }
@@ -67,9 +69,14 @@ impl Running {
         self.disks.iter().map(|it| &it.0)
     }
 
-    /// The disk that QEMU has on that export, whatever libvirt shows.
-    pub fn disk_on(&self, export: &Export) -> Option<&Disk> {
-        self.disks.iter().find(|it| export.is_named_by(&it.1)).map(|it| &it.0)
+    /// The disks that QEMU has on that export, whatever libvirt shows.
+    fn disks_on(&self, export: &Export) -> impl Iterator<Item = &Disk> {
+        self.disks.iter().filter(|it| export.is_named_by(&it.1)).map(|it| &it.0)
+    }
+
+    /// The move's own disk, if it has switched. Somebody may have plugged its volume in as another.
+    pub fn switched(&self, Move { target, to, .. }: &Move) -> Option<&Disk> {
+        self.disks_on(to).find(|it| it.target == *target)
     }
 
     /// Whether QEMU says what that disk has open, so that its switch can be seen.
@@ -86,8 +93,8 @@ impl Running {
     pub fn missed(&self, attachment: &Attachment) -> Vec<Move> {
         let missed = |(volume, uri): (&String, &String)| {
             let to = Export { volume: volume.clone(), socket: socket_of(uri)?.into() };
-            let disk = self.disk_on(&to).filter(|it| !is_on(it, attachment))?;
-            Some(Move { from: disk.source.clone(), to })
+            let disk = self.disks_on(&to).find(|it| !is_on(it, attachment))?;
+            Some(Move { target: disk.target.clone(), from: disk.source.clone(), to })
         };
         attachment.exports.iter().filter_map(missed).collect()
     }
@@ -127,7 +134,7 @@ pub async fn redefine(domain: &Domain, switched: &[Move]) -> Result<(), Error> {
     domain.ask_libvirt(&["define", "--file", &file.path().to_string_lossy()]).await?;
     let next = Definition::next(domain).await?;
     match switched.iter().find(|it| next.iter().any(|next| next.uses_of(&it.from) > 0)) {
-        Some(Move { from, to }) => Err(VIRSH.failed(format!(
+        Some(Move { from, to, .. }) => Err(VIRSH.failed(format!(
             "the definition still has {from}, which is stale: put {} in its place with `virsh edit`",
             to.volume
         ))),

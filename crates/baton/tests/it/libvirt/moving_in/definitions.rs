@@ -37,7 +37,8 @@ impl<'a> Host<'a> {
         let uuid = if name == "web" { format!("<uuid>{UUID}</uuid>") } else { String::new() };
         let domain = format!(
             "<domain type='qemu'><name>{name}</name>{uuid}<memory unit='MiB'>32</memory>
-             <os><type arch='x86_64'>hvm</type></os><devices>{disks}</devices></domain>"
+             <os><type arch='x86_64'>hvm</type></os><features><acpi/></features>
+             <devices>{disks}</devices></domain>"
         );
         fs::write(self.files.path("domain.xml"), domain).unwrap();
         self.virsh(&format!("define {}", self.files.path("domain.xml")));
@@ -153,6 +154,26 @@ fn a_switch_is_found_though_libvirt_still_shows_its_copy() {
     );
     host.move_in_with("*--pivot*|*dumpxml*", &script).failed(7, "has missed that switch");
     assert!(host.next_boot().contains("web-vda") && !host.next_boot().contains("root.img"));
+}
+
+/// L1182.
+#[test]
+fn a_leftover_volume_that_is_plugged_in_is_not_taken_for_a_switch() {
+    let cluster = TestCluster::start();
+    let host = Host::start(&cluster);
+    host.boot("web", &host.disk("root.img", "vda"));
+    assert_eq!(host.move_in_with("*blockcopy*", "real; kill -9 $PPID").code, None);
+    host.virsh("blockjob web vda --abort");
+    let leftover = cluster.baton("attachment show web --only libvirt").ok();
+    let leftover =
+        leftover.replace("dev='vda'", "dev='vdb'").replace("</disk>", "<readonly/></disk>");
+    fs::write(host.files.path("leftover.xml"), leftover).unwrap();
+    host.virsh(&format!("attach-device web {} --live", host.files.path("leftover.xml")));
+
+    let before = host.next_boot();
+    host.move_in("web").failed(4, "If an earlier run has left it");
+    assert_eq!(host.next_boot(), before);
+    assert!(cluster.api.volume("web-vda").unfinished);
 }
 
 /// L915 and L916.
