@@ -1,8 +1,8 @@
-# T1181: finish does not wake a redialled destination
+# T1181: `switch` and `finish` don't wake a redialled vhost-user destination
 
 ## Status
 
-Open, not yet attempted.
+Fixed. It came with the fix of [L917](L917-a-paused-destination-takes-the-disks.md), and was in no release.
 
 ## Who found it
 
@@ -10,18 +10,23 @@ An independent tester.
 
 ## How it showed
 
-The relay of a vhost-user-blk destination was killed, and its guest was then migrated with `--no-hold-writes`. After `finish` had answered, the guest's write waited 3.4 to 3.9 s more. With the controller killed meanwhile, it still waited after 20 s. 0.4.0 does not have it: it came with L917's fix.
+The destination's relay was killed during a migration with `--no-hold-writes`. After `finish` had answered, the running guest's write waited 3.4 to 3.9 s more.
+If the controller died in that time, the write was still waiting after 20 s.
 
 ## Cause
 
-Such writes wait until the agent hears that it is the owner. `tell_destination` (`control/src/attachments/migrations.rs`) acts only for a migration with a hold, so the agent hears at a later round.
+A redialled destination withholds its writes until its agent hears that it owns the disks. The controller said so at once only if the migration had a hold. Otherwise the agent heard at the reconciler's next round.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+Before it answers `switch` or `finish`, the controller also tells each vhost-user destination.
 
-Tell the destination at every `switch` and `finish`, or let the agent ask the target.
+An agent that the controller can't reach just then still hears only from a later round. To have it ask the lead volume instead would end that wait too, and has not been tried.
 
-## Test
+## What it cost
 
-The case [`finish_does_not_wake_the_guest`](../../crates/baton/tests/cases/finish_does_not_wake_the_guest.sh) is expected to fail.
+For vhost-user disks, those two calls take one more round trip and one save by the agent. They wait a few seconds for an agent that is connected but silent, as they do in a held migration.
+
+## Tests
+
+`a_destination_that_has_dialled_again_needs_no_controller_once_a_step_has_been_answered`.

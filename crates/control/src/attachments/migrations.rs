@@ -28,7 +28,8 @@ use baton_plan::handoff::{Handoff, Next, Verdict, Wish};
 use baton_proto::admin::Export;
 use baton_proto::planted::Bug;
 use baton_proto::{
-    ClaimKey, Generation, Grant, GrantLabel, MigrationLabel, Outcome, Ownership, Record, Since,
+    ClaimKey, FrontEnd, Generation, Grant, GrantLabel, MigrationLabel, Outcome, Ownership, Record,
+    Since,
 };
 use futures_util::future::{join_all, try_join_all};
 
@@ -585,10 +586,11 @@ impl UnderWay<'_> {
         Ok(described.description.state.ownership.has_owned(owner))
     }
 
-    /// Until its agent has heard that the hold is over, it drops the writes of clients that leave. It is
-    /// waited for only while it is connected, and for a few seconds, since it may be the one that has died.
+    /// Until its agent has heard that the hold is over, it drops the writes of clients that leave. With
+    /// or without a hold, it withholds those of a vhost-user QEMU that has dialled again. It is waited for
+    /// only while it is connected, and for a few seconds, since it may be the one that has died.
     async fn tell_destination(&self) {
-        if has_hold(&self.migration) {
+        if has_hold(&self.migration) || self.attachment.front_end() == FrontEnd::VhostUserBlk {
             let export = self.exports.for_destination(&self.migration, &self.volumes);
             drop(self.hosts.export(Export { claimed: true, holds_writes: false, ..export }).await);
         }

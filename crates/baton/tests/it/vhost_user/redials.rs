@@ -67,3 +67,17 @@ fn a_destination_that_has_dialled_again_writes_once_it_is_switched_to_or_seen_to
         assert_eq!(vm.answer(0), Answer { cookie: 2, result: Ok(Vec::new()) }, "{name}");
     }
 }
+
+/// T1181.
+#[test]
+fn a_destination_that_has_dialled_again_needs_no_controller_once_a_step_has_been_answered() {
+    let cluster = TestCluster::start();
+    for step in ["switch", "finish"] {
+        attach(&cluster, step);
+        let mut vm = redialled(&cluster.api.begin(step, step, "h2").exports[step]);
+        cluster.api.step(step, step).ok::<Migration>();
+        cluster.process("c1").kill().unwrap();
+        assert_eq!(vm.answer(0), Answer { cookie: 2, result: Ok(Vec::new()) }, "{step}");
+        cluster.revive("c1");
+    }
+}
