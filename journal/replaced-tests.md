@@ -1634,7 +1634,7 @@ Model-reviewed: as strict for the new rule.
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `a_disk_keeps_its_name_address_and_serial_through_moves_and_a_rebuild_of_the_catalog` | It expected a new volume in a removed one's slot, which is [L923](bugs/L923-a-new-disk-takes-a-removed-ones-pci-slot.md). Now the volume that left comes back. The expected options are the same, and the slots still differ from the order of joining. | Not yet reviewed |
+| `a_disk_keeps_its_name_address_and_serial_through_moves_and_a_rebuild_of_the_catalog` | It expected a new volume in a removed one's slot, which is [L923](bugs/L923-a-new-disk-takes-a-removed-ones-pci-slot.md). Now the volume that left comes back. The expected options are the same, and the slots still differ from the order of joining. | Model-reviewed: **slightly weaker**, since the slots were then in the order of creation, and a rebuild that numbered them so would have passed. As the review asked, `kept` is now created first, and the catalog is also rebuilt across a gap in the slots. |
 
 ## The scrub beside a write-off's sweep
 
