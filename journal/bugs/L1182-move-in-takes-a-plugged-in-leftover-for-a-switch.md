@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed. It came with the fix of [L915](L915-move-in-leaves-the-old-image-in-the-definition.md), and was in no release.
 
 ## Who found it
 
@@ -10,18 +10,23 @@ An independent tester.
 
 ## How it showed
 
-A `move-in` was killed during its copy, and its job was aborted. The volume that was left was plugged into the guest, read-only. A second `move-in` put that half-copied volume into the definition, cleared its unfinished mark, and exited with 4. The next boot was from it. 0.4.0 does not have it: it came with L915's fix.
+`move-in` was killed in its copy. The operator aborted the job, and plugged the leftover volume into the guest to look at it.
+The next run put that half-copied volume into the definition, and cleared its unfinished mark. The next boot had count 60, where the guest had written 152.
 
 ## Cause
 
-`Run::correct` (`cli/move_in/mod.rs`) calls a move switched if any disk of QEMU's is on its export. It does not check that the old source has gone.
+A noted move counted as switched if QEMU had any disk on its export.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+Each note has the disk's target in the running domain, and only that disk can make the move count as switched.
 
-Note the device's alias with each move, and count a switch only if that device is on the export.
+An operator who unplugs the old disk, and plugs the leftover in under the same target, is still taken to have switched by hand.
 
-## Test
+## What it cost
 
-The case [`plugged_leftover_passes_for_a_switch`](../../crates/baton/tests/cases/plugged_leftover_passes_for_a_switch.sh) is expected to fail.
+Nothing.
+
+## Tests
+
+`a_leftover_volume_that_is_plugged_in_is_not_taken_for_a_switch`, and the case [`plugged_leftover_passes_for_a_switch`](../../crates/baton/tests/cases/plugged_leftover_passes_for_a_switch.sh).

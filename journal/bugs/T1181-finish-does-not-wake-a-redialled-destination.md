@@ -29,4 +29,4 @@ For vhost-user disks, those two calls take one more round trip and one save by t
 
 ## Tests
 
-`a_destination_that_has_dialled_again_needs_no_controller_once_a_step_has_been_answered`.
+`a_destination_that_has_dialled_again_needs_no_controller_once_a_step_has_been_answered`, and the case [`finish_does_not_wake_the_guest`](../../crates/baton/tests/cases/finish_does_not_wake_the_guest.sh).

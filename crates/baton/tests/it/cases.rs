@@ -106,10 +106,10 @@ cases! {
     #[ignore = "slow"] bucket_withholds_more_than_parity_mends { known_bug!("W1142" fails with "one bit has cost the backup"); }
     #[ignore = "slow"] set_aside_disk_is_backed_up_as_a_vm {}
     #[ignore = "needs QEMU 10"] paused_guest_cannot_be_loaded { known_bug!("H1180" fails with "can't be loaded"); }
-    #[ignore = "a guest"] finish_does_not_wake_the_guest { known_bug!("T1181" fails with "write still waits"); }
+    #[ignore = "a guest"] finish_does_not_wake_the_guest {}
     #[ignore = "it writes 700 MiB"] revocation_counts_a_dead_drive { known_bug!("L1190" fails with "has stopped for good"); }
     #[ignore = "slow"] revocation_counts_a_node_that_reboots { known_bug!("H1191" fails with "waits for the revoked node"); }
-    #[ignore = "a guest"] plugged_leftover_passes_for_a_switch { known_bug!("L1182" fails with "half-copied volume"); }
+    #[ignore = "a guest"] plugged_leftover_passes_for_a_switch {}
     #[ignore = "needs QEMU 10"] paused_guest_is_saved_and_then_refused { known_bug!("W1183" fails with "and then refused"); }
     #[ignore = "slow"] two_machines_share_a_generation { known_bug!("L1143" fails with "has overwritten"); }
 }

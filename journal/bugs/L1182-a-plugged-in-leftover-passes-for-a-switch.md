@@ -1,32 +1,0 @@
-# L1182: move-in takes a plugged-in leftover for a switch
-
-## Status
-
-Fixed. It came with the fix of [L915](L915-move-in-leaves-the-old-image-in-the-definition.md), and was in no release.
-
-## Who found it
-
-An independent tester.
-
-## How it showed
-
-`move-in` was killed in its copy. The operator aborted the job, and plugged the leftover volume into the guest to look at it.
-The next run put that half-copied volume into the definition, and cleared its unfinished mark. The next boot had count 60, where the guest had written 152.
-
-## Cause
-
-A noted move counted as switched if QEMU had any disk on its export.
-
-## Fix
-
-Each note has the disk's target in the running domain, and only that disk can make the move count as switched.
-
-An operator who unplugs the old disk, and plugs the leftover in under the same target, is still taken to have switched by hand.
-
-## What it cost
-
-Nothing.
-
-## Tests
-
-`a_leftover_volume_that_is_plugged_in_is_not_taken_for_a_switch`.
