@@ -119,15 +119,16 @@ fn a_rebuild_gives_up_no_remnant_unasked_with_a_node_or_a_drive() {
     assert_eq!(visiting(api, "back", first_byte), 1);
 }
 
-/// L925.
-#[test]
-fn no_drive_is_written_off_unasked_at_a_version_that_cannot_read_the_other_copies() {
+/// n3 has started without one of its drives, at a version at which only an operator writes that off.
+fn with_a_write_off_that_waits() -> (TestCluster, String) {
     let shape = Shape { drives_per_node: 2, ..Shape::default() };
     let cluster = TestCluster::adjusted(&shape, |cluster| {
         edit_controller(cluster, |it| it["founded_at_version"] = 20.into());
     });
     let uri = &cluster.api.vm("vm", "h1", &["db"], GIB).exports["db"];
     write(uri, 7);
+    let mut disk = Client::connect(uri).unwrap();
+    (1..16).for_each(|at| disk.write(at * MIB, &noise(at, MIB as usize)).unwrap());
     cluster.api.wait_healthy("db");
     kill(&cluster, &["n3"]);
     let is_up = || cluster.api.get("nodes/n3").body["up"] == true;
@@ -139,9 +140,23 @@ fn no_drive_is_written_off_unasked_at_a_version_that_cannot_read_the_other_copie
         assert!(!is_up(), "the drive was written off");
         cluster.baton("status").stdout.contains("Until the upgrade is finalised")
     });
+    (cluster, uri.clone())
+}
+
+/// L925.
+#[test]
+fn no_drive_is_written_off_unasked_at_a_version_that_cannot_read_the_other_copies() {
+    let (cluster, uri) = with_a_write_off_that_waits();
+    let is_up = || cluster.api.get("nodes/n3").body["up"] == true;
     cluster.baton(&format!("node drive write-off n3 {FLAG}")).ok();
     wait_until("the drive was written off", is_up);
-    assert_eq!(first_byte(uri), 7);
+    assert_eq!(first_byte(&uri), 7);
+}
+
+/// L1190.
+#[test]
+fn a_revocation_does_not_count_on_the_vote_of_a_node_that_waits_for_a_write_off() {
+    with_a_write_off_that_waits().0.baton("cert revoke node n2").failed(4, "could not go on");
 }
 
 /// W947.

@@ -133,6 +133,7 @@ pub struct Judge<'a, R> {
     node: NodeId,
     loss: Loss<'a>,
     exempt: BTreeSet<VolumeId>,
+    voteless: BTreeSet<NodeId>,
     patience: Duration,
 }
 
@@ -163,12 +164,18 @@ impl<'a, R: Records> Judge<'a, R> {
         node: NodeId,
         loss: Loss<'a>,
     ) -> Self {
-        Self { links, fleet, records, node, loss, exempt: BTreeSet::new(), patience: SILENCE }
+        let (exempt, voteless) = Default::default();
+        Self { links, fleet, records, node, loss, exempt, voteless, patience: SILENCE }
     }
 
     /// The node has no voter of these volumes.
     pub fn but_for(self, exempt: BTreeSet<VolumeId>) -> Self {
         Self { exempt, ..self }
+    }
+
+    /// These nodes can't start without a write-off that may end their votes.
+    pub fn without_votes_of(self, voteless: BTreeSet<NodeId>) -> Self {
+        Self { voteless, ..self }
     }
 
     /// How long a volume's target is given to answer.
@@ -290,6 +297,7 @@ impl<'a, R: Records> Judge<'a, R> {
         let Some(log) = self.latest_log(volume, others).await else { return false };
         others.keep_a_quorum(&log, |member: &Member| {
             witnesses.staying.get(&member.shard) == Some(&member.disk)
+                && !self.voteless.contains(&member.shard.node)
                 // Any member can set up a founder that has missed the creation.
                 && answers.get(&member.shard).is_none_or(|has_copy| {
                     !has_copy && log.state.founding_run(member.id).is_some()
