@@ -3,18 +3,19 @@
 use super::*;
 use crate::upgrade::standbys::Pair;
 
-const UUID: &str = "ba701000-0000-4000-8000-0000000000aa";
-
 struct Host<'a> {
     cluster: &'a TestCluster,
     libvirt: Hypervisor,
     files: Guest,
+    /// Of its domain `web`. Other tests' guests run beside it, and QEMU is found by this.
+    uuid: String,
 }
 
 impl<'a> Host<'a> {
     fn start(cluster: &'a TestCluster) -> Self {
         let files = Guest::without_disks();
-        Self { cluster, libvirt: Hypervisor::start(&files, "h1", 1), files }
+        let uuid = fs::read_to_string("/proc/sys/kernel/random/uuid").unwrap().trim().into();
+        Self { cluster, libvirt: Hypervisor::start(&files, "h1", 1), files, uuid }
     }
 
     fn virsh(&self, words: &str) -> String {
@@ -34,7 +35,8 @@ impl<'a> Host<'a> {
     }
 
     fn define(&self, name: &str, disks: &str) {
-        let uuid = if name == "web" { format!("<uuid>{UUID}</uuid>") } else { String::new() };
+        let uuid =
+            if name == "web" { format!("<uuid>{}</uuid>", self.uuid) } else { String::new() };
         let domain = format!(
             "<domain type='qemu'><name>{name}</name>{uuid}<memory unit='MiB'>32</memory>
              <os><type arch='x86_64'>hvm</type></os><features><acpi/></features>
@@ -231,7 +233,7 @@ fn a_name_that_is_another_domains_id_or_uuid_is_a_name() {
     host.boot("web", &host.disk("root.img", "vda"));
     let id = host.virsh("domid web").trim().to_owned();
     host.move_in(&id).failed(1, "failed to get domain");
-    for name in [&id, UUID] {
+    for name in [&id, &host.uuid] {
         host.define(name, &host.disk(name, "vda"));
         host.assert_refused(name, "is not running");
     }
