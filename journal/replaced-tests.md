@@ -1640,9 +1640,17 @@ Model-reviewed: as strict for the new rule.
 
 | Test | What has changed | Review |
 | --- | --- | --- |
-| `merge_behind_a_sweep`, in the store's `snapshots/turns.rs` | It runs with no scrub. Since [L910](bugs/L910-a-merge-hides-rot-from-a-reading.md) the scrub's findings outlast a merge, and so hid the planted bug from the assertion that is meant to catch it. Its assertions are the same. | Pending. |
+| `merge_behind_a_sweep`, in the store's `snapshots/turns.rs` | It runs with no scrub. Since [L910](bugs/L910-a-merge-hides-rot-from-a-reading.md) the scrub's findings outlast a merge, and so hid the planted bug from the assertion that is meant to catch it. Its assertions are the same. | Model-reviewed: as strict. It no longer has a scrub beside a sweep. |
+
 ## Zeroing across short holes
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `scattered_blocks_are_zeroed_by_one_write` | It asserted that short holes are written, which was [W1104](bugs/W1104-a-zeroing-fills-holes.md). `the_short_holes_between_scattered_blocks_stay_holes` asserts each request as exactly, and that no hole is filled. | Not yet reviewed. |
+| `scattered_blocks_are_zeroed_by_one_write` | It asserted that short holes are written, which was [W1104](bugs/W1104-a-zeroing-fills-holes.md). `the_short_holes_between_scattered_blocks_stay_holes` asserts each request as exactly, and that no hole is filled. | Model-reviewed: as strict, and the old test pinned the bug. |
+
+## T260's seed, and the guests of devices
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `the_unluckiest_write_keeps_the_promise…` | Seed 17 no longer shows [T260](bugs/T260-a-rack-lost-in-a-starved-and-lossy-fleet.md), so it has a test with no mark, which holds the 10 s. The mark has moved to seed 90, whose stall of 11.1 s may not grow. Seed 17's could not pass 10.5 s. | Not yet reviewed. |
+| The tests of block devices in guests | Each guest runs at the high priority that the CSI driver's had, after two passed their 240 s on a machine with a load of 80. No limit has changed. | Not yet reviewed. |

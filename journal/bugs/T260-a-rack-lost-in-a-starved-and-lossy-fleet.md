@@ -63,4 +63,6 @@ The two waits in the middle are what keeps such a fleet's targets in place.
 
 ## Tests
 
-`the_unluckiest_write_keeps_the_promise…` runs seed 17, and is expected to fail. Two other tests have seeds 0 to 3, with the same limits and no mark.
+`the_unluckiest_write_keeps_the_promise…` runs seed 90, and is expected to fail. Three other tests have seeds 0 to 3 and 17, with no mark.
+
+Seed 17 showed it until the fixes after 0.4.0 changed its course, and now waits for under 10 s. That is no cure: of about 200 further seeds, seed 90 waited for 11.1 s, and the next worst for 9.5.

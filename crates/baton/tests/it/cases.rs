@@ -107,7 +107,7 @@ cases! {
     #[ignore = "slow"] set_aside_disk_is_backed_up_as_a_vm {}
     #[ignore = "needs QEMU 10"] paused_guest_cannot_be_loaded { known_bug!("H1180" fails with "can't be loaded"); }
     #[ignore = "a guest"] finish_does_not_wake_the_guest {}
-    #[ignore = "it writes 700 MiB"] revocation_counts_a_dead_drive { known_bug!("L1190" fails with "has stopped for good"); }
+    #[ignore = "it writes 700 MiB"] revocation_counts_a_dead_drive {}
     #[ignore = "slow"] revocation_counts_a_node_that_reboots { known_bug!("H1191" fails with "waits for the revoked node"); }
     #[ignore = "a guest"] plugged_leftover_passes_for_a_switch {}
     #[ignore = "needs QEMU 10"] paused_guest_is_saved_and_then_refused { known_bug!("W1183" fails with "and then refused"); }

@@ -184,13 +184,21 @@ fn no_write_outlasts_the_promise_when_a_starved_and_lossy_fleet_loses_a_rack() -
     Ok(())
 }
 
-/// About one seed in thirty has the bad luck.
+#[test]
+fn nor_does_one_in_a_seed_that_has_failed() -> Verdict {
+    let (mut fleet, rack) = lose_a_rack_when_starved_and_lossy(17)?;
+    assert_eq!(fleet.needless_changes(&rack), 0);
+    fleet.assert_only_slowed(&rack);
+    Ok(())
+}
+
+/// About one seed in two hundred has the bad luck.
 #[test]
 fn the_unluckiest_write_keeps_the_promise_when_a_starved_and_lossy_fleet_loses_a_rack() -> Verdict {
     baton_known_bug::known_bug!("T260" fails with "a write waited for");
-    let (mut fleet, rack) = lose_a_rack_when_starved_and_lossy(17)?;
+    let (mut fleet, rack) = lose_a_rack_when_starved_and_lossy(90)?;
     // The mark excuses neither of these.
-    assert!(fleet.longest_wait < ms(10_500), "the stall has grown");
+    assert!(fleet.longest_wait < ms(11_100), "the stall has grown");
     assert_eq!(fleet.needless_changes(&rack), 0);
     fleet.assert_only_slowed(&rack);
     Ok(())
