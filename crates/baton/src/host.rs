@@ -87,7 +87,10 @@ enum Verb {
         /// Its new size
         size_bytes: u64,
     },
-    /// For libvirt's hook: tell the agent if the domain on the input has just migrated
+    /// For libvirt's hook: tell the agent that the domain on the input is about to start
+    #[command(hide = true)]
+    NoteStart,
+    /// For libvirt's hook: tell the agent that the domain on the input has just migrated or ended
     #[command(hide = true)]
     NoteDeparture {
         /// The log that libvirt keeps of it
@@ -121,6 +124,7 @@ impl Hosts {
             Verb::ResizeDevice { link, uri, size_bytes } => {
                 Ok(baton_host::run_resizer(link.as_ref(), &uri, size_bytes)?)
             }
+            Verb::NoteStart => Ok(baton_host::note_start(&io::read_to_string(io::stdin())?)?),
             Verb::NoteDeparture { log } => {
                 let xml = io::read_to_string(io::stdin())?;
                 baton_host::note_departure(&xml, &log).map_err(Error::file(&log))

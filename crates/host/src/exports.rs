@@ -238,6 +238,9 @@ impl Exports {
     pub fn conclude(&mut self, agent: &mut Agent, frontend: &mut Frontend) {
         if let Some(devices) = &mut self.devices {
             devices.retiring().iter().for_each(|it| frontend.hang_up_on_devices(*it));
+            if devices.has_news_of_ends() {
+                self.take_in_ends(agent, frontend);
+            }
         }
         if !(self.untried.is_empty() && self.waiting.is_empty() && self.finishing.is_empty()) {
             self.review_waiting(agent, frontend);
@@ -321,10 +324,21 @@ impl Exports {
         }
     }
 
+    /// The same for each guest whose end libvirt's hook has noted. Call it before any held write can go.
+    #[cold]
+    pub fn take_in_ends(&mut self, agent: &Agent, frontend: &mut Frontend) {
+        let ended = self.devices.as_mut().map(|it| it.take_ends(|it| agent.is_held(it)));
+        ended.into_iter().flatten().for_each(|it| self.note_ended(it, agent, frontend));
+    }
+
+    pub fn devices_made_at(&self) -> BTreeMap<Generation, Time> {
+        self.devices.as_ref().map(|it| it.made_at().clone()).unwrap_or_default()
+    }
+
     /// `watched_since` is the time since which every guest's end has been [noted](Self::note_ended).
     pub fn guests(&self, generation: Generation, watched_since: Option<Time>) -> Guests {
-        match self.devices.as_ref().zip(watched_since) {
-            Some((devices, time)) if devices.are_made_since(generation, time) => Guests::One,
+        match &self.devices {
+            Some(devices) if devices.is_each_end_known(generation, watched_since) => Guests::One,
             _ => Guests::Unknown,
         }
     }

@@ -14,6 +14,7 @@ mod exports;
 mod frontend;
 mod handover;
 mod histogram;
+mod last_write;
 mod latency;
 mod libvirt;
 mod metrics;
@@ -41,7 +42,7 @@ pub use crate::devices::{RESIZER_VERB, run_resizer};
 pub use crate::handover::{
     ASK_FLAG, Inheritance, RestartError, TAKE_OVER_FLAG, answer_predecessor, restart,
 };
-pub use crate::libvirt::note_departure;
+pub use crate::libvirt::{note_departure, note_start};
 use crate::server::Server;
 
 #[derive(Debug, thiserror::Error)]

@@ -20,6 +20,7 @@ const FOLDER_BYTES_MAX: usize = 107 - "/g18446744073709551615.01234567.sock".len
 
 /// In the sockets' folder.
 pub const LINKS: &str = "devices";
+pub const DEPARTURES: &str = "departures";
 
 /// A file's device and inode.
 pub type FileId = (u64, u64);
@@ -100,12 +101,26 @@ impl Sockets {
     /// The same in every run, since a VM reconnects to it. Every cluster counts its generations from
     /// 1, so it has the cluster too: on another cluster's host it must lead to no disk.
     pub fn path(&self, purpose: impl Into<Purpose>) -> PathBuf {
-        let name = |owner: &dyn Display| format!("{owner}.{:08x}.sock", self.cluster);
+        let name = |owner: &dyn Display| format!("{owner}.{}.sock", self.cluster_tag());
         self.folder.join(match purpose.into() {
             Purpose::Nbd(generation) => name(&generation),
             Purpose::VhostUser(generation, slot) => vhost_user_socket(&name(&generation), slot),
             Purpose::Relays => name(&"relays"),
         })
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// What tells this agent's files from those of another cluster's, which may share the folder.
+    pub fn cluster_tag(&self) -> String {
+        format!("{:08x}", self.cluster)
+    }
+
+    /// The folder for the notes that libvirt's hook leaves.
+    pub fn departures(&self) -> PathBuf {
+        self.folder.join(DEPARTURES)
     }
 
     /// The folder for the links to the exports' block devices.

@@ -63,8 +63,8 @@ cases! {
     #[ignore = "a guest"] held_writes_block_the_monitor { known_bug!("H960" fails with "30 s into the migration"); }
     #[ignore = "a guest"] disk_hangs_after_a_relay_is_killed { known_bug!("H962" fails with "has had no answer"); }
     #[ignore = "needs QEMU 10"] paused_guest_arrives_torn {}
-    #[ignore = "a guest"] restart_forgets_the_hooks_note { known_bug!("H963" fails with "is still held"); }
-    #[ignore = "a guest"] libvirt_dies_as_the_guest_leaves { known_bug!("H963" fails with "is still held"); }
+    #[ignore = "a guest"] restart_forgets_the_hooks_note {}
+    #[ignore = "a guest"] libvirt_dies_as_the_guest_leaves {}
     #[ignore = "needs root"] restart_with_another_group { known_bug!("H964" fails with "has ended the agent"); }
     #[ignore = "a heavy load"] finish_gives_up_under_load { known_bug!("H965" fails with "finish got"); }
     #[ignore = "slow"] export_outlives_detach { known_bug!("H966" fails with "the export stayed open"); }

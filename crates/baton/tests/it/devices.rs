@@ -50,6 +50,12 @@ fn a_detach_waits_for_an_absent_agent_to_save_what_the_kernel_has_buffered() {
     run_in_guest(Linux::V6_1, "detach.sh", &[], GUEST_SECONDS_MAX);
 }
 
+/// L921, H963.
+#[test]
+fn an_agent_learns_from_libvirts_hook_what_its_guests_did_while_it_was_down() {
+    run_in_guest(Linux::V6_1, "unseen.sh", &[], GUEST_SECONDS_MAX);
+}
+
 /// H956.
 #[test]
 fn a_growth_that_waits_for_requests_survives_a_crash_a_reload_and_a_detach() {

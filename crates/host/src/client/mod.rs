@@ -14,7 +14,7 @@ use std::os::fd::AsFd;
 use std::rc::Rc;
 
 use baton_core::agent::{Completion, IO_BYTES_MAX};
-use baton_proto::{Generation, Time, VolumeId};
+use baton_proto::{Generation, VolumeId};
 use bytes::{Buf, Bytes};
 use mio::net::UnixStream;
 use mio::{Interest, Registry, Token};
@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::handover::Saved;
 pub use self::refusal::Refusal;
+use crate::last_write::LastWrite;
 use crate::nbd::{Command, Errno, Handshake, Knock, Offered, Outbox, ProtocolError};
 use crate::nbd::{REQUEST_BYTES, Request, Step, Terms, decode_request};
 
@@ -51,7 +52,13 @@ pub struct Shared {
     /// have not been read. A block device is left out, since it must not wait for memory that its replies hold.
     held_bytes: Cell<usize>,
     /// When one of them last sent a write or a trim.
-    pub written_at: Cell<Time>,
+    pub written_at: LastWrite,
+}
+
+impl Shared {
+    pub fn new(written_at: LastWrite) -> Self {
+        Self { written_at, ..Self::default() }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

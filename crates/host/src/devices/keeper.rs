@@ -16,7 +16,7 @@ use tracing::warn;
 
 use super::kernel::{self, Index, Kernel};
 use super::resizer::Turn;
-use super::{Disk, Order, Report, links, loans};
+use super::{Disk, GuestNote, Order, Report, links, loans};
 use crate::client::has_hung_up;
 use crate::sockets::Sockets;
 
@@ -109,6 +109,9 @@ impl<Caller: Send + 'static> Keeper<Caller> {
                     continue;
                 }
             };
+            if !GuestNote::Ended.generations(&self.sockets).is_empty() {
+                (self.report)(Report::GuestEnded);
+            }
             self.answer_questions(has_run);
             sweeps.into_iter().for_each(|it| (self.report)(Report::Answer((it, self.strays()))));
             if !(has_run && self.questions.is_empty()) {

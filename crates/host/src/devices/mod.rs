@@ -12,6 +12,7 @@
 //! These calls wait for the kernel, which may be waiting for the agent. So they have their own thread, the
 //! [`keeper`]. Those that wait for a device's requests can't be interrupted, so other processes make them.
 
+mod guests;
 mod keeper;
 mod kernel;
 mod links;
@@ -27,6 +28,7 @@ use baton_core::agent::{Agent, DiskKey};
 use baton_proto::admin::{CommandError, Done, Export};
 use baton_proto::{Generation, Time};
 
+pub use self::guests::Note as GuestNote;
 use self::keeper::Keeper;
 use self::loans::Loans;
 pub use self::resizer::{RESIZER_VERB, run_resizer};
@@ -57,12 +59,16 @@ enum Report<Caller> {
     /// And whether that has succeeded.
     Synced(DiskKey, bool),
     Loan(Disk, loans::Request),
+    /// The hook has noted that a guest has ended.
+    GuestEnded,
 }
 
 pub struct Devices<Caller> {
     orders: Sender<Order<Caller>>,
     reports: Receiver<Report<Caller>>,
-    /// None of the generation's devices is older. It is zero if an earlier run made any.
+    sockets: Sockets,
+    has_news_of_ends: bool,
+    /// None of the generation's devices is older. It is zero if a run that has crashed made any.
     made_at: BTreeMap<Generation, Time>,
     /// Once for each renewal whose old devices may still be connected.
     retiring: Vec<Generation>,
@@ -75,16 +81,32 @@ pub struct Devices<Caller> {
 
 impl<Caller: Send + 'static> Devices<Caller> {
     /// `wake` is called whenever there is more for [`poll_answer`](Self::poll_answer).
-    pub fn start(sockets: Sockets, wake: impl Fn() + Send + Sync + 'static) -> io::Result<Self> {
+    pub fn start(
+        sockets: Sockets,
+        handed_over: &BTreeMap<Generation, Time>,
+        wake: impl Fn() + Send + Sync + 'static,
+    ) -> io::Result<Self> {
         let inherited = kernel::devices()?.into_keys();
         let inherited = inherited.filter_map(|link| sockets.generation_at(&link));
-        let made_at = inherited.map(|generation| (generation, Time(0))).collect();
+        let made_at =
+            inherited.map(|it| (it, handed_over.get(&it).copied().unwrap_or_default())).collect();
         let ((orders, inbox), (outbox, reports)) = (mpsc::channel(), mpsc::channel());
         let report = move |report| drop(outbox.send(report).map(|()| wake()));
-        let keeper = Keeper::new(sockets, report)?;
+        let keeper = Keeper::new(sockets.clone(), report)?;
         thread::Builder::new().name("devices".to_owned()).spawn(move || keeper.run(&inbox))?;
         let (retiring, syncing, unsaved, loans, answers) = Default::default();
-        Ok(Self { orders, reports, made_at, retiring, syncing, unsaved, loans, answers })
+        Ok(Self {
+            orders,
+            reports,
+            sockets,
+            has_news_of_ends: false,
+            made_at,
+            retiring,
+            syncing,
+            unsaved,
+            loans,
+            answers,
+        })
     }
 
     /// Takes in an export whose socket is listening, or its new disks and sizes.
@@ -146,9 +168,30 @@ impl<Caller: Send + 'static> Devices<Caller> {
         self.unsaved.contains(&key)
     }
 
-    /// Whether nobody can have used the generation's devices before this time.
-    pub fn are_made_since(&self, generation: Generation, time: Time) -> bool {
-        self.made_at.get(&generation).is_some_and(|made_at| *made_at >= time)
+    pub fn made_at(&self) -> &BTreeMap<Generation, Time> {
+        &self.made_at
+    }
+
+    /// Whether no guest can have ended unseen on the generation's devices: libvirt has been watched ever since they
+    /// were made, or its hook is known to be at work.
+    pub fn is_each_end_known(&self, generation: Generation, watched_since: Option<Time>) -> bool {
+        let times = self.made_at.get(&generation).zip(watched_since);
+        times.is_some_and(|(made_at, watched_since)| *made_at >= watched_since)
+            || GuestNote::Started.generations(&self.sockets).contains(&generation)
+    }
+
+    pub fn has_news_of_ends(&self) -> bool {
+        self.has_news_of_ends
+    }
+
+    /// The held generations whose guests have ended, by the hook's notes. Only a renewal voids such a note.
+    pub fn take_ends(&mut self, is_held: impl Fn(Generation) -> bool) -> Vec<Generation> {
+        self.has_news_of_ends = false;
+        let ended = GuestNote::Ended.generations(&self.sockets).into_iter();
+        let (mut held, free): (Vec<_>, Vec<_>) = ended.partition(|it| is_held(*it));
+        free.into_iter().for_each(|it| GuestNote::Ended.remove(&self.sockets, it));
+        held.retain(|it| !self.retiring.contains(it));
+        held
     }
 
     /// It is answered with the device's link, once that can be used.
@@ -170,6 +213,7 @@ impl<Caller: Send + 'static> Devices<Caller> {
         while let Ok(report) = self.reports.try_recv() {
             match report {
                 Report::Loan(disk, request) => self.loans.take(disk, request),
+                Report::GuestEnded => self.has_news_of_ends = true,
                 Report::Answer(answer) => self.answers.push_back(answer),
                 Report::Synced(key, is_saved) => {
                     self.syncing.retain(|it| *it != key);

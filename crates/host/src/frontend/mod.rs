@@ -28,6 +28,7 @@ use tracing::{debug, warn};
 pub use self::handover::Saved;
 use self::rivals::Rivals;
 use crate::client::{Client, ClientError, Intake, Refusal, Shared};
+use crate::last_write::LastWrites;
 use crate::latency::Recorder;
 use crate::metrics::Metrics;
 use crate::nbd::{Errno, Offered, Request, Terms};
@@ -133,6 +134,7 @@ pub struct Frontend {
     meters: Meters,
     /// If so, a connection that this process has made is a block device's.
     pub has_devices: bool,
+    pub last_writes: LastWrites,
     doors: BTreeMap<Generation, Door>,
     clients: FxHashMap<Token, Client>,
     vhost_user: Backend,
@@ -161,6 +163,7 @@ impl Frontend {
             latencies: Recorder::new(),
             meters: Meters::default(),
             has_devices: false,
+            last_writes: LastWrites::default(),
             doors: BTreeMap::new(),
             clients: FxHashMap::default(),
             shards: FxHashSet::default(),
@@ -196,7 +199,8 @@ impl Frontend {
             door.disks = disks;
         } else {
             let token = self.next_token();
-            let (clients, shared) = Default::default();
+            let (clients, shared) =
+                (Vec::new(), Shared::new(self.last_writes.of(generation)).into());
             self.doors.insert(generation, Door { token, listener: None, disks, clients, shared });
         }
     }
@@ -249,7 +253,8 @@ impl Frontend {
 
     /// Closes the generation's socket and connections, and answers nothing more on them.
     pub fn close(&mut self, generation: Generation) {
-        if self.doors.remove(&generation).is_some() {
+        if let Some(door) = self.doors.remove(&generation) {
+            door.shared.written_at.forget();
             self.clients.retain(|_, client| client.generation != generation);
             self.keep_clients_of(generation, &[]);
             self.vhost_user.close(generation);

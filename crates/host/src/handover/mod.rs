@@ -15,18 +15,19 @@ mod orders;
 mod parcel;
 mod successor;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
 use baton_core::agent::Handover;
-use baton_proto::Time;
 use baton_proto::admin::Export;
+use baton_proto::{Generation, Time};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 pub use self::orders::{Order, Orders, RestartError, confirm, restart};
-pub use self::parcel::{Descriptor, Incoming, Outgoing, Parcel, open};
+pub use self::parcel::{Descriptor, Incoming, Outgoing, Parcel, file_with, open};
 #[cfg(test)]
 pub use self::parcel::{decode, encode};
 pub use self::successor::{ASK_FLAG, Successor, TAKE_OVER_FLAG, answer_predecessor};
@@ -54,9 +55,19 @@ pub struct State {
     pub caller: Option<Descriptor>,
 }
 
+/// What a successor can do without. It is JSON, in a file that no [`Descriptor`] names, so 0.4.0 passes over it.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Annex {
+    /// Since when libvirt's connection has brought every guest's end.
+    pub watched_since: Option<Time>,
+    pub devices_made_at: BTreeMap<Generation, Time>,
+}
+
 /// What the agent's last process has left to this one.
 pub struct Inheritance {
     pub(crate) state: State,
+    pub(crate) annex: Annex,
     pub(crate) descriptors: Incoming,
 }
 
@@ -73,9 +84,10 @@ impl Inheritance {
         &mut self,
         sockets: &Sockets,
     ) -> io::Result<(Option<Vec<Export>>, Option<libvirt::Subscription>)> {
-        let Self { state, descriptors } = self;
+        let Self { state, annex, descriptors } = self;
         sockets.inherit(state.frontend.take_listeners(descriptors)?);
-        let subscription = state.libvirt.take().map(|it| it.restore(descriptors)).transpose()?;
+        let restore = |it: libvirt::Saved| it.restore(annex.watched_since, descriptors);
+        let subscription = state.libvirt.take().map(restore).transpose()?;
         Ok((Some(serde_json::from_str(&state.exports)?), subscription))
     }
 
@@ -88,6 +100,8 @@ impl Inheritance {
     }
 
     fn open(parcel: impl AsFd) -> io::Result<Self> {
-        open(parcel).map(|(state, descriptors)| Self { state, descriptors })
+        let (state, mut descriptors) = open(parcel)?;
+        let annex = descriptors.read_file().and_then(|it| serde_json::from_slice(&it).ok());
+        Ok(Self { state, annex: annex.unwrap_or_default(), descriptors })
     }
 }

@@ -8,7 +8,7 @@ use std::io::{self, Read, Seek, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{FileType, MemfdFlags, fstat, memfd_create};
 use rustix::net::RecvFlags;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -43,14 +43,21 @@ impl Incoming {
         let found = self.0.get_mut(descriptor.0 as usize).and_then(Option::take);
         found.map(T::from).ok_or_else(|| io::Error::other("the parcel lacks a descriptor"))
     }
+
+    /// What is in the last descriptor, if that is a file. All others are sockets.
+    pub fn read_file(&mut self) -> Option<Vec<u8>> {
+        let is_file = |it: &mut OwnedFd| {
+            fstat(it).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
+        };
+        read_all(self.0.last_mut()?.take_if(is_file)?).ok()
+    }
 }
 
 pub struct Parcel(OwnedFd);
 
 impl Parcel {
     pub fn pack(value: &impl Serialize, descriptors: &Outgoing) -> io::Result<Self> {
-        let mut file = File::from(memfd_create("baton-handover", MemfdFlags::CLOEXEC)?);
-        file.write_all(&encode(value)?)?;
+        let file = file_with(&encode(value)?)?;
         let (sender, receiver) = UnixStream::pair()?;
         send(&sender, FIRST, &[file.as_fd()])?;
         for some in descriptors.0.chunks(rights::DESCRIPTORS_MAX) {
@@ -82,10 +89,19 @@ pub fn open<T: DeserializeOwned>(parcel: impl AsFd) -> io::Result<(T, Incoming)>
         return Err(io::Error::other("the parcel has more descriptors than this process may open"));
     }
     let mut descriptors = messages.into_iter().flat_map(|it| it.descriptors);
-    let mut file = File::from(descriptors.next().ok_or(io::ErrorKind::InvalidData)?);
-    let mut bytes = Vec::new();
-    file.rewind().and_then(|()| file.read_to_end(&mut bytes))?;
+    let bytes = read_all(descriptors.next().ok_or(io::ErrorKind::InvalidData)?)?;
     Ok((decode(&bytes)?, Incoming(descriptors.map(Some).collect())))
+}
+
+/// It is in memory.
+pub fn file_with(bytes: &[u8]) -> io::Result<File> {
+    let mut file = File::from(memfd_create("baton-handover", MemfdFlags::CLOEXEC)?);
+    file.write_all(bytes).map(|()| file)
+}
+
+fn read_all(file: OwnedFd) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = (File::from(file), Vec::new());
+    file.rewind().and_then(|()| file.read_to_end(&mut bytes)).map(|_| bytes)
 }
 
 pub fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {

@@ -77,6 +77,8 @@ impl Domain {
 pub struct Subscription {
     pub stream: UnixStream,
     pub active: BTreeMap<Uuid, Disks>,
+    /// `None` if the last process did not say.
+    pub watched_since: Option<Time>,
 }
 
 pub struct Domains {
@@ -95,28 +97,32 @@ pub struct Domains {
 
 impl Domains {
     pub fn survey(connection: Connection, scope: Scope) -> io::Result<Self> {
-        Self::survey_knowing(BTreeMap::new(), connection, scope)
+        Self::survey_knowing(BTreeMap::new(), None, connection, scope)
     }
 
     pub fn resume(subscription: Subscription, scope: Scope) -> io::Result<Self> {
-        Self::survey_knowing(subscription.active, Connection::inherit(subscription.stream), scope)
+        let Subscription { stream, active, watched_since } = subscription;
+        Self::survey_knowing(active, watched_since, Connection::inherit(stream), scope)
     }
 
     /// It is good until the next call that talks to libvirt.
     pub fn subscription(&mut self) -> io::Result<Subscription> {
-        self.catch_up()?;
+        let watched_since = Some(self.catch_up()?);
         let is_active = |it: &Domain| matches!(it.sighting, Sighting::Here | Sighting::PostCopy);
         let active = self.domains.iter().filter(|(_, domain)| is_active(domain));
         let active = active.map(|(uuid, domain)| (*uuid, domain.disks.clone())).collect();
-        Ok(Subscription { stream: self.connection.as_fd().try_clone_to_owned()?.into(), active })
+        let stream = self.connection.as_fd().try_clone_to_owned()?.into();
+        Ok(Subscription { stream, active, watched_since })
     }
 
     fn survey_knowing(
         active: BTreeMap<Uuid, Disks>,
+        watched_since: Option<Time>,
         mut connection: Connection,
         scope: Scope,
     ) -> io::Result<Self> {
-        let ((prompts, ends), watched_since) = (Default::default(), baton_net::now());
+        let (prompts, ends) = Default::default();
+        let watched_since = watched_since.unwrap_or_else(baton_net::now);
         let surveyed = connection.domains()?.into_iter().chain(active.keys().copied()).collect();
         let here =
             |(uuid, disks)| (uuid, Domain { disks, sighting: Sighting::Here, has_failed: false });

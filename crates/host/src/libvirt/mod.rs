@@ -26,15 +26,13 @@ use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize};
 
 pub use self::address::{Address, addresses};
-use self::departures::Departures;
-pub use self::departures::note_departure;
+pub use self::departures::{Departures, note_departure, note_start};
 pub use self::domains::Subscription;
 use self::domains::{Disks, Sighting};
 use self::launchers::Launchers;
 use self::rpc::Uuid;
 use self::watcher::{Daemon, Outbox, Question, Report, Watcher};
 use crate::handover::{Descriptor, Incoming, Outgoing};
-use crate::sockets::Sockets;
 
 /// libvirt reports post-copy as QEMU stops the guest, which is just before QEMU sends the last writes
 /// in its queues. One of those would withdraw the offer from a guest that can't come back. So such an
@@ -78,8 +76,13 @@ pub struct Saved {
 }
 
 impl Saved {
-    pub fn restore(self, descriptors: &mut Incoming) -> io::Result<Subscription> {
-        Ok(Subscription { stream: descriptors.take(self.stream)?, active: self.active })
+    pub fn restore(
+        self,
+        watched_since: Option<Time>,
+        descriptors: &mut Incoming,
+    ) -> io::Result<Subscription> {
+        let stream = descriptors.take(self.stream)?;
+        Ok(Subscription { stream, active: self.active, watched_since })
     }
 }
 
@@ -88,14 +91,13 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
     pub fn start(
         addresses: Vec<Address>,
         inherited: Option<Subscription>,
-        sockets: Sockets,
+        departures: Departures,
         kubelet: Option<&Path>,
         is_connected: Gauge,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let (outbox, reports) = Outbox::new(wake);
+        let ((outbox, reports), sockets) = (Outbox::new(wake), departures.sockets().clone());
         let launchers = kubelet.map(|it| Launchers::start(it, sockets.clone(), outbox.clone()));
-        let departures = Departures::open(sockets.clone())?;
         let daemon = Daemon::Machine { addresses, sockets, is_connected };
         Ok(Self {
             launchers: launchers.transpose()?,
@@ -154,6 +156,12 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
         Some(Saved { stream: descriptors.add(&it.stream), active: it.active.clone() })
     }
 
+    /// What goes with [`save`](Self::save)'s connection.
+    pub fn watched_since(&self) -> Option<Time> {
+        let Pause::Begun { subscription: Some(it), .. } = &self.pause else { return None };
+        it.watched_since
+    }
+
     /// `written_at` says when a generation's VM last wrote to any disk, and `is_open` whether it has a client.
     pub fn poll_news(
         &mut self,
@@ -182,7 +190,8 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
                 Report::Answer(asker, generation, sighting) => (asker, generation, sighting),
             };
             let sighting = match (sighting, self.departures.migrated_at(generation)) {
-                (Sighting::None, Some(at)) => Sighting::Migrated(at),
+                // The hook has run before the event, and knows of a stop that libvirt has forgotten.
+                (Sighting::None | Sighting::Stopped, Some(at)) => Sighting::Migrated(at),
                 _ => sighting,
             };
             let whereabouts = match sighting {

@@ -11,6 +11,7 @@ use std::time::Instant;
 use super::rpc::{string, words};
 use super::*;
 use crate::handover::{Parcel, open};
+use crate::sockets::Sockets;
 
 const GENERATION: Generation = Generation(7);
 const RUNNING: [u32; 2] = [1, 1];
@@ -102,7 +103,8 @@ fn watch(folder: &Path, inherited: Option<Subscription>) -> Libvirt<()> {
     let address = Address { socket: folder.join("libvirt"), name: "qemu:///system" };
     let sockets = Sockets::prepare(folder, "c", None).unwrap();
     sockets.bind(GENERATION).unwrap();
-    Libvirt::start(vec![address], inherited, sockets, None, Gauge::default(), || {}).unwrap()
+    let departures = Departures::open(sockets, false).unwrap();
+    Libvirt::start(vec![address], inherited, departures, None, Gauge::default(), || {}).unwrap()
 }
 
 struct Scene {
@@ -198,7 +200,8 @@ impl Scene {
         let parcel = Parcel::pack(&self.libvirt.save(&mut descriptors), &descriptors).unwrap();
         meanwhile(self);
         let (saved, mut descriptors) = open::<Option<Saved>>(parcel).unwrap();
-        let subscription = saved.unwrap().restore(&mut descriptors).unwrap();
+        let subscription =
+            saved.unwrap().restore(self.libvirt.watched_since(), &mut descriptors).unwrap();
         let successor = watch(self.folder.path(), Some(subscription));
         // Its thread must stay paused, as it would have ended with its process.
         std::mem::forget(std::mem::replace(&mut self.libvirt, successor));
@@ -254,6 +257,15 @@ fn a_successor_hears_of_a_guest_that_leaves_during_the_handover() {
     let mut scene = Scene::start();
     scene.hand_over(|scene| scene.change(None, &[MIGRATED]));
     assert_eq!((scene.news(), scene.ask()), (News::Prompt(GENERATION), Whereabouts::Left));
+}
+
+/// H963.
+#[test]
+fn a_handover_is_no_break_in_the_watch() {
+    let mut scene = Scene::start();
+    let (_, since) = scene.ask_about_ends();
+    scene.hand_over(|scene| scene.change(None, &[DESTROYED]));
+    assert_eq!(scene.ask_about_ends(), (true, since));
 }
 
 #[test]
@@ -367,9 +379,9 @@ fn a_departure_is_found_by_an_agent_that_asks_libvirt_before_it_has_its_exports(
         let folder = scene.folder.path();
         let address = Address { socket: folder.join("libvirt"), name: "qemu:///system" };
         let sockets = Sockets::prepare(folder, "c", None).unwrap();
+        let departures = Departures::open(sockets.clone(), false).unwrap();
         scene.libvirt =
-            Libvirt::start(vec![address], None, sockets.clone(), None, Gauge::default(), || {})
-                .unwrap();
+            Libvirt::start(vec![address], None, departures, None, Gauge::default(), || {}).unwrap();
         // The daemon serves one client at a time.
         scene.hang_up();
         scene.ask();

@@ -8,7 +8,7 @@ use tracing::{info, warn};
 
 use super::Server;
 use crate::client::has_hung_up;
-use crate::handover::{Order, Outgoing, Parcel, State, confirm};
+use crate::handover::{Annex, Order, Outgoing, Parcel, State, confirm, file_with};
 
 /// How long libvirt may take to answer, or a resizer to give back a device's connection. The successor then
 /// connects anew.
@@ -80,6 +80,10 @@ impl Server {
 
     fn pack(&self, order: &Order) -> io::Result<Parcel> {
         info!("handing over");
+        let annex = file_with(&serde_json::to_vec(&Annex {
+            watched_since: self.libvirt.watched_since(),
+            devices_made_at: self.exports.devices_made_at(),
+        })?)?;
         let mut descriptors = Outgoing::default();
         let exports = self.agent.generations().filter_map(|it| self.agent.exported(it));
         let state = State {
@@ -94,6 +98,7 @@ impl Server {
                 Order::Stop => None,
             },
         };
+        descriptors.add(&annex);
         Parcel::pack(&state, &descriptors)
     }
 }

@@ -23,7 +23,8 @@ use crate::devices::Devices;
 use crate::exports::{Caller, Exports};
 use crate::frontend::Frontend;
 use crate::handover::{Inheritance, Orders, Successor, confirm};
-use crate::libvirt::{self, Libvirt, News};
+use crate::last_write::LastWrites;
+use crate::libvirt::{self, Departures, Libvirt, News};
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
 use crate::sockets::Sockets;
@@ -98,8 +99,12 @@ impl Server {
         let mut frontend =
             Frontend::new(poll.registry().try_clone()?, WAKER, sockets.clone(), metrics.clone());
         frontend.has_devices = config.devices;
+        frontend.last_writes = LastWrites::open(&sockets);
+        let knows_writes = inheritance.is_some() || frontend.last_writes.is_whole();
 
-        let devices = config.devices.then(|| Devices::start(sockets.clone(), wake.clone()));
+        let made_at = inheritance.as_ref().map(|it| it.annex.devices_made_at.clone());
+        let start = || Devices::start(sockets.clone(), &made_at.unwrap_or_default(), wake.clone());
+        let devices = config.devices.then(start);
         let devices = devices.transpose().map_err(Error::Devices)?;
 
         let addresses = libvirt::addresses(|key| std::env::var(key).ok());
@@ -108,7 +113,7 @@ impl Server {
         let libvirt = Libvirt::start(
             addresses,
             subscription,
-            sockets.clone(),
+            Departures::open(sockets.clone(), knows_writes)?,
             kubelet,
             is_connected,
             wake.clone(),
@@ -155,12 +160,17 @@ impl Server {
             Some(inheritance) => server.take_over(inheritance).map_err(Error::TakeOver)?,
             None => server.endpoint.await_revocations(baton_net::now()),
         }
+        server.frontend.last_writes.seal();
         server.agent.turn(baton_net::now());
+        server.exports.take_in_ends(&server.agent, &mut server.frontend);
         server.send(baton_net::now());
         Ok(server)
     }
 
-    fn take_over(&mut self, Inheritance { state, mut descriptors }: Inheritance) -> io::Result<()> {
+    fn take_over(
+        &mut self,
+        Inheritance { state, mut descriptors, .. }: Inheritance,
+    ) -> io::Result<()> {
         self.agent.take_over(state.agent);
         self.frontend.restore(state.frontend, &mut descriptors)?;
         self.frontend.note_orphans(&mut self.agent);
@@ -229,6 +239,7 @@ impl Server {
         match event {
             agent::Event::Done { .. } => {}
             agent::Event::HoldLifted(generation) => {
+                self.exports.take_in_ends(&self.agent, &mut self.frontend);
                 self.frontend.release(now, generation, &mut self.agent)
             }
             agent::Event::AskHypervisor { generation, question } => {
@@ -264,6 +275,7 @@ impl Server {
                     self.exports.note_ended(generation, &self.agent, &mut self.frontend)
                 }
                 News::WatchedSince(Asker::Destination(generation, question), time) => {
+                    self.exports.take_in_ends(&self.agent, &mut self.frontend);
                     self.agent.handle_guests(now, question, self.exports.guests(generation, time))
                 }
                 News::WatchedSince(..) => {}

@@ -21,7 +21,8 @@ impl Node {
         let folder = tempfile::tempdir().unwrap();
         let sockets = Sockets::prepare(folder.path(), "c", None).unwrap();
         let (kubelet, gauge) = (Some(folder.path()), Gauge::default());
-        let libvirt = Libvirt::start(vec![], None, sockets.clone(), kubelet, gauge, || {}).unwrap();
+        let departures = Departures::open(sockets.clone(), false).unwrap();
+        let libvirt = Libvirt::start(vec![], None, departures, kubelet, gauge, || {}).unwrap();
         Self { libvirt, sockets, folder, heard: Vec::new() }
     }
 
