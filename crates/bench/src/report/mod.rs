@@ -43,8 +43,8 @@ pub struct Findings {
     pub snapshot_us: Spread,
     /// For each volume, when each new target first answered a host, if it did, and its node.
     pub target_changes: Vec<Vec<Option<(Micros, String)>>>,
-    /// The volumes whose target came back to a node that it had left.
-    pub targets_gone_back: usize,
+    /// The volumes whose target came back to a node that it had left, each with its changes and their reasons.
+    pub ways_back: BTreeMap<String, Vec<String>>,
     pub epoch_rises: u64,
     pub targets: BTreeMap<String, Targets>,
     /// At the start of the timed part, and at its end.
@@ -112,6 +112,7 @@ pub struct Report {
     target_changes: usize,
     max_target_changes: usize,
     targets_gone_back: usize,
+    ways_back: BTreeMap<String, Vec<String>>,
     epoch_rises: u64,
     targets: BTreeMap<String, Targets>,
     fenced_writes: u64,
@@ -281,7 +282,8 @@ impl Report {
             stall_ms: Quantiles::in_ms(&tally.stalls),
             target_changes: changes().sum(),
             max_target_changes: changes().max().unwrap_or(0),
-            targets_gone_back: findings.targets_gone_back,
+            targets_gone_back: findings.ways_back.len(),
+            ways_back: findings.ways_back.clone(),
             epoch_rises: findings.epoch_rises,
             fenced_writes: tally.fenced_writes,
             errors: tally.errors.values().sum(),

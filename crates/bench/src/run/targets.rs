@@ -9,6 +9,7 @@ use tokio::time::timeout;
 use super::Run;
 use super::fleet::Volume;
 use crate::check::epochs;
+use crate::report::Findings;
 
 const HISTORIES_AT_ONCE: usize = 64;
 /// Reasons are a help to the reader, and no run waits long for them.
@@ -55,7 +56,9 @@ impl Run {
             (epoch, &volume.target.borrow()),
             services,
         );
-        findings.targets_gone_back += usize::from(went_back);
+        if went_back {
+            findings.ways_back.insert(volume.name.clone(), vec![format!("on {}", before.node)]);
+        }
         findings.epoch_rises += epoch.saturating_sub(before.epoch);
         let of_node = findings.targets.entry(before.node.clone()).or_default();
         of_node.held += 1;
@@ -65,10 +68,13 @@ impl Run {
 
     async fn note_reasons(&self, volume: &Volume, before: &Target) {
         let Ok(history) = self.stage.api.history(&volume.name).await else { return };
-        let targets = &mut self.findings.borrow_mut().targets;
+        let Findings { targets, ways_back, .. } = &mut *self.findings.borrow_mut();
         let reasons = &mut targets.get_mut(&before.node).expect("it has been judged").reasons;
         for event in history.events {
             if event.change == Change::Target && event.number > before.epoch {
+                if let (Some(way), Some(to)) = (ways_back.get_mut(&volume.name), &event.to) {
+                    way.push(format!("to {to}: {}", event.reason));
+                }
                 *reasons.entry(event.reason).or_default() += 1;
             }
         }
