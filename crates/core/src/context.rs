@@ -272,7 +272,8 @@ impl<S: Store + ?Sized> Context<S> {
         self.scheduler.tick(self.sharing.is_full_of_small(), own, |shard| {
             let peer = self.peers.get(shard)?;
             let bare = (is_saturated || peer.is_overloaded()).then(|| peer.bare_round_trip());
-            Some(FarEnd::new(peer.health(), peer.round_trip(), bare))
+            let pause = peer.pauses().longest();
+            Some(FarEnd { pause, ..FarEnd::new(peer.health(), peer.round_trip(), bare) })
         });
     }
 

@@ -19,6 +19,7 @@ use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, REDIAL_TIME, SILENCE};
 use baton_proto::peer::{Body, Echo, Health, Heartbeat, Space};
 use baton_proto::{BootId, DiskId, Member, NodeId, ShardId, Time};
 
+use crate::flow::Pauses;
 use crate::health::{
     CpuMonitor, LinkMonitor, Monitor, PeerSample, SLACK_MAX, StrainMeter, Stutter,
 };
@@ -76,6 +77,7 @@ pub struct Peer {
     /// Its latency when the replicas last weighed its sickness.
     reviewed_latency: Duration,
     link: LinkMonitor,
+    pauses: Pauses,
     stutter: Stutter,
     /// What its node has of [`Starvation::leeway`](crate::health::Starvation::leeway), as of the last heartbeat.
     leeway: Option<Duration>,
@@ -173,6 +175,11 @@ impl Peer {
     /// The same, without the queues in both processes.
     pub fn bare_round_trip(&self) -> Duration {
         self.link.round_trip()
+    }
+
+    /// Ours show in them too, since its messages then wait to be read.
+    pub fn pauses(&self) -> Pauses {
+        self.pauses
     }
 
     pub fn to_echo(&self) -> Option<Heard> {
@@ -361,6 +368,8 @@ impl Peers {
         let previous = peer.to_echo.replace(heard).filter(|old| old.life == life);
         if let Some(old) = previous {
             self.punctuality.note(now, (now - old.arrived).saturating_sub(HEARTBEAT_INTERVAL));
+            peer.pauses.fade(now - old.arrived);
+            peer.pauses.note_silence(now - old.arrived.max(peer.spoke_at));
             let latency = Duration::from_micros(heartbeat.latency_us.into());
             if old_life == Some(life) && old_touch == Touch::Lost {
                 peer.lost_until = Some(now);
@@ -431,6 +440,7 @@ impl Peers {
         if peer.owes_answer() && peer.touch > Touch::Lost {
             self.punctuality.note(now, now - peer.relayed_at);
         }
+        peer.pauses.note_silence(now - peer.last_word_at());
         (peer.spoke_at, peer.is_gone) = (now, false);
         Some(peer)
     }

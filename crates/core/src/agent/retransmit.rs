@@ -245,7 +245,7 @@ impl<T> RetransmitQueue<T> {
         let stopped = cx.shortage.lateness(now);
         let late = Duration::from_millis(reply.late_ms.into()) + stopped;
         let link = cx.paths.ping_trip(from).saturating_sub(stopped);
-        self.credit.set_far_end(now, FarEnd { late, flush: late, link, overloaded_link: None });
+        self.credit.set_far_end(now, FarEnd { late, flush: late, link, ..FarEnd::default() });
         self.time(cx, from, reply, &self.flights[position]);
         self.allowance.set_share(reply.share.0, self.credit.distance());
         let flight = self.remove(position);

@@ -10,6 +10,9 @@
 //! shortened no round trip, and most are near the shortest, as those in a queue seldom are. Beyond
 //! [`SILENCE`] it is believed only if they are all alike.
 //!
+//! A path that stands still now and then has a short base and long round trips, with no queue. So writes
+//! add its [`Pauses`](super::Pauses) to the delay.
+//!
 //! Credit follows the rate that a sender has had, and so would keep a slow one slow. Therefore a volume
 //! that has waited long also gets *turns*, which follow only the queue that all senders see.
 
@@ -65,12 +68,15 @@ pub struct FarEnd {
     /// The network's own round trip, while either end is overloaded. Whatever takes much longer than this
     /// and the drives' latency then stands in a queue, however steady that is.
     pub overloaded_link: Option<Duration>,
+    /// The longest of its recent [`Pauses`](super::Pauses).
+    pub pause: Duration,
 }
 
 impl FarEnd {
     pub fn new(health: Health, link: Duration, overloaded_link: Option<Duration>) -> Self {
         let late = Duration::from_millis(health.late_ms.into());
-        Self { late, flush: Duration::from_micros(health.flush_us.into()), link, overloaded_link }
+        let flush = Duration::from_micros(health.flush_us.into());
+        Self { late, flush, link, overloaded_link, pause: Duration::ZERO }
     }
 }
 
@@ -143,10 +149,26 @@ impl Credit {
 
     /// A request may be sent while less than this is in flight, of which the oldest has `waited`.
     pub fn bytes(&self, now: Time, patience: Duration, waited: Duration) -> usize {
-        if self.is_late(waited, patience) {
+        self.bytes_with(Duration::ZERO, now, patience, waited)
+    }
+
+    /// The same, with enough to go on sending while the path stands still. A write may meet one pause on
+    /// its way, and another at its flush.
+    pub fn bytes_through_pauses(&self, now: Time, patience: Duration, waited: Duration) -> usize {
+        self.bytes_with(2 * self.far_end.pause, now, patience, waited)
+    }
+
+    fn bytes_with(
+        &self,
+        pauses: Duration,
+        now: Time,
+        patience: Duration,
+        waited: Duration,
+    ) -> usize {
+        if self.is_late(waited, pauses + patience) {
             return self.least_bytes();
         }
-        let measured = self.estimate.bytes_in(self.round_trip(patience));
+        let measured = self.estimate.bytes_in(self.round_trip(pauses + patience));
         // A base at its ceiling may be a queue that never ended, which the round trips then don't show.
         let is_clear = self.standing_queue(now).is_zero() && self.base < Some(SILENCE);
         let may_burst = patience >= PATIENCE && is_clear && !self.is_overloaded();

@@ -30,7 +30,6 @@ pub type Key = (VolumeId, u64);
 pub struct Path {
     queue: Queue,
     pipe: Pipe,
-    ticked_at: Time,
     /// The time between the last two heartbeats.
     tick_gap: Duration,
 }
@@ -60,7 +59,6 @@ impl Path {
         let (credit, latest) = (Credit::new(burst_bytes), Duration::ZERO);
         Self {
             queue: Queue::default(),
-            ticked_at: Time(0),
             tick_gap: Duration::ZERO,
             pipe: Pipe { credit, writes, patches, latest, promptness, background_sent_at: Time(0) },
         }
@@ -225,10 +223,10 @@ impl Path {
         }
     }
 
-    /// Called at each heartbeat.
-    pub fn tick(&mut self, now: Time, slack: Duration, ignores_size: bool) {
+    /// Called at each heartbeat, with the time since the last.
+    pub fn tick(&mut self, now: Time, gap: Duration, slack: Duration, ignores_size: bool) {
         self.queue.set_ignores_size(ignores_size);
-        self.tick_gap = now - std::mem::replace(&mut self.ticked_at, now);
+        self.tick_gap = gap;
         if let Some((_, claim)) = self.queue.next(now)
             && !self.pipe.grants(now, slack, claim)
         {
@@ -246,7 +244,11 @@ impl Pipe {
     /// Patches take none of the writes' credit. They make way as soon as any write waits.
     fn grants(&self, now: Time, slack: Duration, claim: Claim) -> bool {
         let waited = self.writes.waited(now);
-        let credit = self.credit.bytes(now, claim.patience(slack), waited);
+        let credit = match claim {
+            // Holding these back costs no request anything, and they would stand ahead of writes.
+            Claim::Leftover(_) => self.credit.bytes(now, claim.patience(slack), waited),
+            _ => self.credit.bytes_through_pauses(now, claim.patience(slack), waited),
+        };
         match claim {
             Claim::Due { .. } | Claim::Early(_)
                 if self.writes.bytes < self.credit.late_bytes(now, waited) =>

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use super::budget::Memory;
 use super::credit::{FarEnd, PATIENCE_MIN, QUEUED};
 use super::path::Path;
+use super::pauses::Pauses;
 use super::queue::{Demand, LARGE_BYTES, Place, Ticket};
 
 /// Names a path for as long as the shard runs, so that no write has to look one up.
@@ -75,6 +76,9 @@ pub struct Scheduler {
     /// The least patience: the usual time between two small requests. A queue that is no longer
     /// than that delays few of them.
     slack: Duration,
+    /// When the last heartbeat was, and how evenly they have come.
+    ticked_at: Time,
+    pauses: Pauses,
     is_congested: bool,
     is_any_late: bool,
 }
@@ -89,6 +93,8 @@ impl Scheduler {
             ready: VecDeque::new(),
             small_requests: 0,
             slack: QUEUED,
+            ticked_at: now,
+            pauses: Pauses::default(),
             is_congested: false,
             is_any_late: false,
         }
@@ -106,7 +112,10 @@ impl Scheduler {
         own: FarEnd,
         peer: impl Fn(ShardId) -> Option<FarEnd>,
     ) {
-        self.paths[0].set_far_end(self.now, own);
+        let tick_gap = self.now - std::mem::replace(&mut self.ticked_at, self.now);
+        self.pauses.fade(tick_gap);
+        self.pauses.note_silence(tick_gap);
+        self.paths[0].set_far_end(self.now, FarEnd { pause: self.pauses.longest(), ..own });
         self.is_any_late = !own.late.is_zero();
         for (&shard, id) in &self.ids {
             let far_end = peer(shard).unwrap_or_default();
@@ -117,11 +126,11 @@ impl Scheduler {
         self.slack = gap.clamp(PATIENCE_MIN, QUEUED);
         self.is_congested = self.paths.iter().any(|path| path.is_congested(self.now));
         let slack = self.slack;
-        self.paths[0].tick(self.now, slack, ignores_size);
+        self.paths[0].tick(self.now, tick_gap, slack, ignores_size);
         for id in (1..self.paths.len() as u32).map(PathId) {
             self.free_credit(id, |path, now| {
                 path.give_up_on_silence(now);
-                path.tick(now, slack, ignores_size);
+                path.tick(now, tick_gap, slack, ignores_size);
             });
         }
     }
