@@ -16,7 +16,8 @@ use rand_pcg::Pcg64Mcg;
 use crate::absences::Absences;
 use crate::agenda::Agenda;
 use crate::flow::{
-    Backlogs, Budget, DeferredCopies, FarEnd, LongReads, Memory, Repairs, Scheduler, Sharing,
+    Backlogs, Budget, DeferredCopies, FarEnd, LongReads, Memory, Pauses, Repairs, Scheduler,
+    Sharing,
 };
 use crate::identity::{Bookmark, Identity, Witness};
 use crate::need::Need;
@@ -241,14 +242,18 @@ impl<S: Store + ?Sized> Context<S> {
         self.health
     }
 
-    /// [`Health::late_ms`] of these members' latest drives. Zero if a majority can do without those.
+    /// The longest wait at these members that sending less would not shorten: [`Health::late_ms`], or a
+    /// peer's long pause. Zero if a majority has none. The cure for this shard's own pauses is another target.
     pub fn late_ms(&self, members: &[Member]) -> u16 {
         if !self.scheduler.is_any_late() {
             return 0;
         }
+        let pause_ms = |it: Pauses| if self.scheduler.is_unsteady() { 0 } else { it.long_ms() };
         let of = |member: &Member| match member.shard == self.id {
             true => Some(self.health.late_ms),
-            false => self.peers.reach(member).map(|peer| peer.health().late_ms),
+            false => {
+                self.peers.reach(member).map(|it| it.health().late_ms.max(pause_ms(it.pauses())))
+            }
         };
         match baton_proto::is_quorum(members, |member| of(member) == Some(0)) {
             true => 0,
@@ -272,8 +277,10 @@ impl<S: Store + ?Sized> Context<S> {
         self.scheduler.tick(self.sharing.is_full_of_small(), own, |shard| {
             let peer = self.peers.get(shard)?;
             let bare = (is_saturated || peer.is_overloaded()).then(|| peer.bare_round_trip());
-            let pause = peer.pauses().longest();
-            Some(FarEnd { pause, ..FarEnd::new(peer.health(), peer.round_trip(), bare) })
+            Some(FarEnd {
+                pauses: peer.pauses(),
+                ..FarEnd::new(peer.health(), peer.round_trip(), bare)
+            })
         });
     }
 

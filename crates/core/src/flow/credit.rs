@@ -11,7 +11,7 @@
 //! [`SILENCE`] it is believed only if they are all alike.
 //!
 //! A path that stands still now and then has a short base and long round trips, with no queue. So writes
-//! add its [`Pauses`](super::Pauses) to the delay.
+//! add its [`Pauses`] to the delay.
 //!
 //! Credit follows the rate that a sender has had, and so would keep a slow one slow. Therefore a volume
 //! that has waited long also gets *turns*, which follow only the queue that all senders see.
@@ -23,6 +23,7 @@ use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, SILENCE};
 use baton_proto::peer::Health;
 
 use super::estimate::Estimate;
+use super::pauses::Pauses;
 use crate::tuning::{ANSWER_TIME, FETCH_TIME, JITTER, LASTING, STUCK_AFTER};
 
 /// The least patience. It is what a large write may add to the wait of its busy neighbours.
@@ -68,15 +69,14 @@ pub struct FarEnd {
     /// The network's own round trip, while either end is overloaded. Whatever takes much longer than this
     /// and the drives' latency then stands in a queue, however steady that is.
     pub overloaded_link: Option<Duration>,
-    /// The longest of its recent [`Pauses`](super::Pauses).
-    pub pause: Duration,
+    pub pauses: Pauses,
 }
 
 impl FarEnd {
     pub fn new(health: Health, link: Duration, overloaded_link: Option<Duration>) -> Self {
         let late = Duration::from_millis(health.late_ms.into());
         let flush = Duration::from_micros(health.flush_us.into());
-        Self { late, flush, link, overloaded_link, pause: Duration::ZERO }
+        Self { late, flush, link, overloaded_link, pauses: Pauses::default() }
     }
 }
 
@@ -155,7 +155,7 @@ impl Credit {
     /// The same, with enough to go on sending while the path stands still. A write may meet one pause on
     /// its way, and another at its flush.
     pub fn bytes_through_pauses(&self, now: Time, patience: Duration, waited: Duration) -> usize {
-        self.bytes_with(2 * self.far_end.pause, now, patience, waited)
+        self.bytes_with(2 * self.far_end.pauses.longest(), now, patience, waited)
     }
 
     fn bytes_with(

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use baton_proto::limits::{HEARTBEAT_INTERVAL, SILENCE};
 
+use super::credit::PATIENCE;
 use crate::tuning::LASTING;
 
 /// How long a shard, or a peer and the network that leads to it, has lately stood still at a time.
@@ -31,6 +32,11 @@ impl Pauses {
 
     pub fn longest(self) -> Duration {
         self.longest
+    }
+
+    /// The same, if it is long enough to cost a host its credit. Otherwise zero.
+    pub fn long_ms(self) -> u16 {
+        if self.longest < PATIENCE { 0 } else { self.longest.as_millis() as u16 }
     }
 }
 

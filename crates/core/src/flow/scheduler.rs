@@ -115,12 +115,12 @@ impl Scheduler {
         let tick_gap = self.now - std::mem::replace(&mut self.ticked_at, self.now);
         self.pauses.fade(tick_gap);
         self.pauses.note_silence(tick_gap);
-        self.paths[0].set_far_end(self.now, FarEnd { pause: self.pauses.longest(), ..own });
+        self.paths[0].set_far_end(self.now, FarEnd { pauses: self.pauses, ..own });
         self.is_any_late = !own.late.is_zero();
         for (&shard, id) in &self.ids {
             let far_end = peer(shard).unwrap_or_default();
             self.paths[id.0 as usize].set_far_end(self.now, far_end);
-            self.is_any_late |= !far_end.late.is_zero();
+            self.is_any_late |= !far_end.late.is_zero() || far_end.pauses.long_ms() > 0;
         }
         let gap = HEARTBEAT_INTERVAL / std::mem::take(&mut self.small_requests).max(1);
         self.slack = gap.clamp(PATIENCE_MIN, QUEUED);
@@ -186,9 +186,14 @@ impl Scheduler {
         self.is_congested
     }
 
-    /// Whether any path led to late drives at the last heartbeat.
+    /// Whether any path led to late drives, or had long pauses, at the last heartbeat.
     pub fn is_any_late(&self) -> bool {
         self.is_any_late
+    }
+
+    /// Whether this shard has had long pauses itself, which also show as every peer's.
+    pub fn is_unsteady(&self) -> bool {
+        self.pauses.long_ms() > 0
     }
 
     pub fn congested_paths(&self) -> usize {
