@@ -82,6 +82,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [A fast MAC](fast-sums.md) for stored sums, made once for each block.
 - [Sums of 64 bits](long-sums.md), which the scrub gives to old blocks.
 - [Overlapping commits](overlapping-commits.md): one in flight on each shard, or several.
+- [Pauses are not queues](pauses.md): credit for a path that stands still now and then.
 - [Running ahead](running-ahead.md): a follower's hiccup holds no write back.
 - [Deferred copies](deferred-copies.md): a small write's third copy waits for company. [The first try](third-copies.md) lost.
 - [The short path](short-path.md): what the protocol's own code costs a request, and what limits one volume.

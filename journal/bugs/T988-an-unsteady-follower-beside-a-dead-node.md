@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -14,14 +14,16 @@ One node of three was dead, and another ran for about 10 ms in every 50. The wri
 
 ## Cause
 
-A link's credit goes by its shortest round trip (`core/src/flow/credit.rs`).
+A path's credit went by its shortest round trip (`core/src/flow/credit.rs`), so a pause passed for a queue. Each write that was held back then waited out another pause. Agents did the same.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+Credit covers the path's recent pauses too. [The decision](../pauses.md) has the options and their figures.
 
-Size it by the round trips that the peer usually has.
+## What it cost
 
-## Test
+After a pause, a full path may have a longer queue for about a second.
 
-The case [`unsteady_follower`](../../crates/baton/tests/cases/unsteady_follower.py) is expected to fail.
+## Tests
+
+The three stories in `sim/tests/scenarios/unsteady.rs` fail without it. The case [`unsteady_follower`](../../crates/baton/tests/cases/unsteady_follower.py) passes.

@@ -91,7 +91,8 @@ pub struct Reply {
     pub epoch: Epoch,
     /// That epoch's target, if it is known and in touch with a majority.
     pub target: Option<ShardId>,
-    /// [`Health::late_ms`](crate::peer::Health::late_ms) of the drives that the volume's majority needs.
+    /// [`Health::late_ms`](crate::peer::Health::late_ms) of the drives that the volume's majority needs,
+    /// or the long pauses of the followers that it needs.
     pub late_ms: u16,
     /// The least [`share`](crate::peer::Heartbeat::share) of the volume's shards.
     pub share: crate::Since<19, Option<u16>>,

@@ -83,7 +83,7 @@ cases! {
     #[ignore = "a heavy load"] target_starves_behind_followers { known_bug!("T985" fails with "with a majority in reach"); }
     #[ignore = "a heavy load"] relayed_requests_starve { known_bug!("T986" may fail with "with a majority in reach"); }
     #[ignore = "a heavy load"] small_writes_starve_beside_large { known_bug!("T987" fails with "with a majority in reach"); }
-    #[ignore = "a heavy load"] unsteady_follower { known_bug!("T988" fails with "a bare log's" | "waited"); }
+    #[ignore = "a heavy load"] unsteady_follower {}
     #[ignore = "slow"] reboot_needs_both_peers_at_once { known_bug!("T990" fails with "with a majority in reach"); }
     #[ignore = "it is timed"] remnant_drops_deep_reads { known_bug!("T991" fails with "256 reads of 64 KiB took"); }
     #[ignore = "a guest"] move_in_stores_zeros { known_bug!("T992" fails with "MiB after move-in"); }
