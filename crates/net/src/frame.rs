@@ -14,6 +14,7 @@ use baton_proto::{Buffer, Message, Version};
 use bytes::{Buf, Bytes};
 
 use crate::fault::Fault;
+use crate::lanes::Lanes;
 
 const HEADER_BYTES: usize = size_of::<u32>();
 const IS_BULK: u32 = 1 << 31;
@@ -33,12 +34,36 @@ pub(crate) fn append(buffer: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) ->
     length
 }
 
+/// A message whose frames are yet to be made.
+pub(crate) struct Outgoing {
+    version: Version,
+    /// Of the message's own frame.
+    length: u32,
+    bulk: Vec<Bytes>,
+    message: Message,
+}
+
+impl Outgoing {
+    pub fn message(&self) -> &Message {
+        &self.message
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.length as usize + self.bulk.iter().map(Bytes::len).sum::<usize>()
+    }
+}
+
 /// The messages that wait to be sent. They are encoded only when taken, so that until then their
 /// payloads stay shared.
 #[derive(Default)]
 pub(crate) struct Framer {
+    /// The frames whose order is fixed.
     queue: VecDeque<Queued>,
     queued_bytes: usize,
+    /// What comes after those. A link that keeps up has none.
+    lanes: Option<Box<Lanes>>,
+    /// How much may stand in the queue ahead of a message that could pass it. With `None`, none passes.
+    pub round_bytes: Option<usize>,
 }
 
 enum Queued {
@@ -57,10 +82,36 @@ impl Framer {
         if total > FRAME_BYTES_MAX {
             return Err(Fault::HugeFrame(total));
         }
-        self.queued_bytes += total;
-        bulk.into_iter().for_each(|bulk| self.queue.push_back(Queued::Bulk(bulk)));
-        self.queue.push_back(Queued::Message(version, length as u32, message));
+        self.place(Outgoing { version, length: length as u32, bulk, message });
         Ok(())
+    }
+
+    #[inline(always)]
+    fn place(&mut self, outgoing: Outgoing) {
+        match self.lanes.is_none() && self.round_bytes.is_none_or(|it| self.queued_bytes < it) {
+            true => self.fix(outgoing),
+            false => self.put_in_lane(outgoing),
+        }
+    }
+
+    #[cold]
+    fn put_in_lane(&mut self, outgoing: Outgoing) {
+        self.lanes.get_or_insert_default().push(outgoing);
+    }
+
+    #[inline(always)]
+    fn fix(&mut self, outgoing: Outgoing) {
+        self.queued_bytes += outgoing.bytes();
+        let Outgoing { version, length, bulk, message } = outgoing;
+        bulk.into_iter().for_each(|bulk| self.queue.push_back(Queued::Bulk(bulk)));
+        self.queue.push_back(Queued::Message(version, length, message));
+    }
+
+    #[cold]
+    fn begin_round(&mut self) {
+        let mut lanes = self.lanes.take().expect("something waits");
+        lanes.take_round(self.round_bytes.unwrap_or(usize::MAX), |outgoing| self.fix(outgoing));
+        self.lanes = Some(lanes).filter(|it| !it.is_empty());
     }
 
     /// Drops the other messages, with their bulk. The first stays, since it may be partly sent.
@@ -78,27 +129,44 @@ impl Framer {
             }
             self.queue.push_back(queued);
         }
+        self.lanes.iter_mut().for_each(|lanes| lanes.retain(&keep));
+        self.lanes.take_if(|lanes| lanes.is_empty());
     }
 
-    /// Puts the other's messages after these. None of them may have been taken in part.
-    pub fn append(&mut self, mut later: Self) {
-        self.queue.append(&mut later.queue);
-        self.queued_bytes += later.queued_bytes;
+    /// Takes on the other's messages, as if they were pushed now. None may have been taken in part.
+    pub fn append(&mut self, later: Self) {
+        let mut bulk = Vec::new();
+        for queued in later.queue {
+            match queued {
+                Queued::Message(version, length, message) => {
+                    self.place(Outgoing { version, length, bulk: mem::take(&mut bulk), message });
+                }
+                Queued::Bulk(more) => bulk.push(more),
+                Queued::RestOfBulk(_) => unreachable!("a message was taken in part"),
+            }
+        }
+        if let Some(mut lanes) = later.lanes {
+            lanes.take_round(usize::MAX, |outgoing| self.place(outgoing));
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
+        self.queue.is_empty() && self.lanes.is_none()
     }
 
     /// In memory, where a `Pong` takes over a hundred times what it does on the wire.
     pub fn backlog_bytes(&self) -> usize {
-        self.queued_bytes + self.queue.len() * size_of::<Queued>()
+        let waiting = self.lanes.as_ref().map_or(0, |lanes| lanes.backlog_bytes());
+        self.queued_bytes + self.queue.len() * size_of::<Queued>() + waiting
     }
 
     /// Writes about the stream's next `bytes_wanted`, to something that takes any amount.
     pub fn take(&mut self, bytes_wanted: usize, to: &mut impl Write) {
         fn put(to: &mut impl Write, bytes: &[u8]) {
             to.write_all(bytes).expect("it takes any amount");
+        }
+        if self.queue.is_empty() && self.lanes.is_some() {
+            self.begin_round();
         }
         let (queued_before, mut is_after_bulk) = (self.queued_bytes, false);
         while let Some(next) = self.queue.front_mut() {

@@ -63,6 +63,11 @@ pub(crate) fn set_least_timeout(stream: &TcpStream, timeout: Duration) {
     let _ = set_option(&SockRef::from(stream), libc::IPPROTO_TCP, TCP_RTO_MIN_US, micros);
 }
 
+/// The socket takes no more while it has this much that it has yet to send. What is in flight does not count.
+pub(crate) fn limit_unsent(stream: &TcpStream, bytes: usize) {
+    let _ = SockRef::from(stream).set_tcp_notsent_lowat(bytes as u32);
+}
+
 /// CUBIC, Linux's default, takes each loss for congestion. At 200 ms and 4% it leaves nineteen twentieths
 /// of a link idle. Any other algorithm is the operator's choice, and stays. So does CUBIC if BBR is missing.
 pub(crate) fn replace_cubic(stream: &TcpStream) {
@@ -81,9 +86,19 @@ pub(crate) enum Delivery {
     Failing,
 }
 
-/// What TCP knows of a connection. The segments are totals, which may wrap around. So is the last
-/// figure: the repeats of segments that had arrived after all.
-pub(crate) fn inspect(stream: &TcpStream) -> io::Result<(Delivery, TcpSample, u32)> {
+/// What TCP knows of a connection.
+pub(crate) struct Inspection {
+    pub delivery: Delivery,
+    /// Its segments are totals, which may wrap around.
+    pub sample: TcpSample,
+    /// Likewise: the repeats of segments that had arrived after all.
+    pub needless_repeats: u32,
+    /// The bytes that the other end's kernel has acknowledged.
+    pub delivered: u64,
+    pub unsent_bytes: usize,
+}
+
+pub(crate) fn inspect(stream: &TcpStream) -> io::Result<Inspection> {
     let info = tcp_info(stream)?;
     let round_trip = Duration::from_micros(info.tcpi_rtt.into());
     let segments =
@@ -101,7 +116,13 @@ pub(crate) fn inspect(stream: &TcpStream) -> io::Result<(Delivery, TcpSample, u3
     } else {
         Delivery::Pending
     };
-    Ok((delivery, TcpSample { round_trip, segments }, info.tcpi_dsack_dups))
+    Ok(Inspection {
+        delivery,
+        sample: TcpSample { round_trip, segments, send_queue: Duration::ZERO },
+        needless_repeats: info.tcpi_dsack_dups,
+        delivered: info.tcpi_bytes_acked,
+        unsent_bytes: info.tcpi_notsent_bytes as usize,
+    })
 }
 
 /// The most that one packet of this connection carries.

@@ -9,6 +9,7 @@ mod refusals;
 mod renewal;
 mod rosters;
 mod samples;
+mod urgency;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -58,7 +59,8 @@ impl Cluster {
             endpoint.join(directory.clone(), &[]);
         }
         let party = identity.party(place.shard);
-        Member { poll, endpoint, directory, party, links: Vec::new(), messages: Vec::new() }
+        let (links, messages) = Default::default();
+        Member { poll, endpoint, directory, party, links, messages, samples: 0 }
     }
 }
 
@@ -69,6 +71,7 @@ struct Member {
     party: Party,
     links: Vec<Link>,
     messages: Vec<Message>,
+    samples: usize,
 }
 
 impl Member {
@@ -92,7 +95,7 @@ impl Member {
         while let Some(event) = self.endpoint.poll_event() {
             match event {
                 Event::Link(_, link) => self.links.push(link),
-                Event::Sample(..) => {}
+                Event::Sample(..) => self.samples += 1,
                 Event::Message(_, message) => self.messages.push(message),
             }
         }

@@ -293,6 +293,9 @@ pub struct Appended {
     pub mark: Option<Mark>,
     /// Its repair has stopped for want of room.
     pub waits_for_room: crate::Since<19, bool>,
+    /// A new target or a change of owner waits for it. This is for the sender's [queue](crate::Urgency) alone.
+    #[serde(skip)]
+    pub is_urgent: bool,
 }
 
 /// In place of entries that the target no longer has: its state, and the extents that changed

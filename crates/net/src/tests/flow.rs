@@ -186,7 +186,7 @@ fn beside_hosts_that_lag_another_is_served_a_little_at_a_time() {
 }
 
 /// An address that leads to the node, and carries 320 KiB a second back from it.
-fn narrow_link_to(node: SocketAddr) -> SocketAddr {
+pub fn narrow_link_to(node: SocketAddr) -> SocketAddr {
     let listener = TcpListener::bind((LOOPBACK, 0)).unwrap();
     let address = listener.local_addr().unwrap();
     thread::spawn(move || -> io::Result<()> {

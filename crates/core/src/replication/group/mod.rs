@@ -74,6 +74,8 @@ pub struct Group {
     pub logged_at: Position,
     /// The data of the writes that it has logged since the last report.
     pub logged_bytes: u64,
+    /// The latest entry logged in this run that is no I/O.
+    last_change: Index,
     voted_at: Position,
     vote: Vote,
     alarm: Option<Time>,
@@ -119,6 +121,7 @@ impl Group {
             sender: None,
             logged_at: flushed_at,
             logged_bytes: 0,
+            last_change: 0,
             voted_at: flushed_at,
             vote,
             alarm: None,
@@ -441,6 +444,8 @@ impl Group {
                 cx.note_request(self.volume, blocks.bytes());
                 self.logged_bytes += blocks.bytes() as u64;
                 cx.long_reads.note_other(cx.now, blocks.bytes());
+            } else if !entry.record.is_io() {
+                self.last_change = entry.stamp.index;
             }
             self.logged_at = cx.store.append(self.volume, entry.clone());
             Tripwire::cross(self.volume, self.me);

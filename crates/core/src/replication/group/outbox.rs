@@ -51,6 +51,7 @@ impl Group {
             is_whole,
             mark: None,
             waits_for_room: baton_proto::Since(self.waits_for_room),
+            is_urgent: applied_in < self.epoch() || applied < self.last_change,
         })
     }
 

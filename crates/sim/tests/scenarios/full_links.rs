@@ -1,0 +1,60 @@
+//! Every node's link is offered several times what it carries, and then a volume needs a new target or owner.
+
+use baton_sim::{Fault, Verb};
+use baton_store::Config;
+
+use super::saturation::MB;
+use super::*;
+
+const NODES: usize = 3;
+const WRITE_SECTORS: u64 = 128;
+const STEP: Duration = ms(10);
+
+/// Keeps four writes of each volume unanswered, until `is_done`. Returns how long that took.
+fn write_until(world: &mut World, is_done: impl Fn(&World) -> bool) -> Verdict<Duration> {
+    let began = world.now();
+    while !is_done(world) {
+        assert!(world.now() - began < ms(30_000), "it never ends");
+        for (volume, _) in world.take_latencies() {
+            write(world, volume, world.answered() % 16);
+        }
+        world.run_for(STEP)?;
+    }
+    Ok(world.now() - began)
+}
+
+fn write(world: &mut World, volume: VolumeId, place: u64) {
+    world.request(Verb::Write, volume, place * WRITE_SECTORS..(place + 1) * WRITE_SECTORS);
+}
+
+/// The lead volume is idle, and the others keep the links full.
+fn full_cluster() -> Verdict<World> {
+    let vms = (0..90).map(|vm| vec![[0, 1, 2].map(|node| (vm + node) % NODES)]).collect();
+    let shape = Shape { nodes: NODES, hosts: 4, vms, size_blocks: VOLUME_BLOCKS / 2, ..shape() };
+    let mut world = World::with_store(Dice::new(1), &shape, &Config::default(), Trace::default())?;
+    world.wait_until_attached()?;
+    world.run_for(ms(1500))?;
+    for to in world.node_pids() {
+        world.inflict(Fault::Bottleneck { to, bytes_per_s: 5 * MB }, FOREVER);
+    }
+    world.take_latencies();
+    for volume in world.volumes().into_iter().filter(|&it| it != LEAD) {
+        (0..4).for_each(|place| write(&mut world, volume, place));
+    }
+    let end = world.now() + ms(8000);
+    write_until(&mut world, |it| it.now() >= end)?;
+    Ok(world)
+}
+
+#[test]
+fn a_record_is_committed_ahead_of_other_volumes_data() -> Verdict {
+    let mut world = full_cluster()?;
+    let size = |world: &World| world.state(LEAD).expect("it exists").size_blocks;
+    let before = size(&world);
+    world.grow(LEAD, 256);
+    let took = write_until(&mut world, |it| size(it) > before)?;
+    println!("it took {took:?}");
+    assert!(took < ms(500), "it took {took:?}");
+    drain(&mut world, FOREVER)?;
+    world.finish().map(drop)
+}
