@@ -46,7 +46,27 @@ On real processes, with the gaps between heartbeats, side by side on a busy mach
 | No credit between nodes | 142; 456 | 1.8 |
 | Pauses between nodes, and no credit in agents | 132; 366 | 1.5 |
 
-So once nodes stop holding back, agents do.
+So once nodes stop holding back, agents do. With silences, three builds ran side by side, three times:
+
+| | A write's p50, ms | Its p99 | The p99 over the bare log's |
+| --- | --- | --- | --- |
+| 2835598b | 209, 427, 352 | 767, 7,831, 6,479 | 3.1, 33, 27 |
+| Pauses between nodes | 146, 156, 140 | 548, 587, 479 | 2.4, 2.4, 1.9 |
+| **And agents are told** | 138, 147, 131 | 465, 547, 417 | 2.0, 2.3, 1.7 |
+
+### Our own queue
+
+On a full link, turns let a path's queue grow to twice a volume's wait, and the base rises on that queue. Once votes and heartbeats could pass it, we tried to shorten it too, whenever the socket had lately kept data unsent for 50 ms. One run each:
+
+| Longest wait, s | `kill-on-full-links` | Simulated, one narrow link: twice; five times its load | All links |
+| --- | --- | --- | --- |
+| **As it is** | 6.8 | 2.4; 3.0 | 2.6; 3.2 |
+| The base does not rise | | 2.5; 3.0 | 2.5; 2.9 |
+| That, and no turns | 7.3 | 5.3; not run | 2.6, with 89% of the link in use; not run |
+| That, and turns only up to 400 ms of queue | 7.0 | 3.1; 3.8 | 3.1; 6.4 |
+| That, and turns only while under 150 ms is unsent | | 3.9; 6.2 | 4.3; 2.9 |
+
+None gains, so the window still widens on its own queue. We suppose that turns are what keeps a busy connection's share of a link against the others'. The gaps between heartbeats still fail three scenarios there, since heartbeats can't pass what the kernel has.
 
 ## Decision
 

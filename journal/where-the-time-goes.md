@@ -145,3 +145,8 @@ Running ahead and balancing both need a third replica to turn to. Two things mig
 
 - **Find where 29 ms become 231.** We suspect that a path's credit is too small when its round trips vary so much.
 - **Rebuild at once beside a sick node.** Such volumes now wait out the same grace as any other.
+
+## Was credit the cause?
+
+One machine shows that credit takes an unsteady follower's pauses for a queue, and [that is cured there](pauses.md). But its follower is stopped by a signal, and has an assumed flush time.
+Only separate machines can answer this: **is that also why a lost rack multiplies the tail at full size, and does the cure remove it?** The tail comes from the slowest few machines of a hundred, so a smaller cluster can't show it.
