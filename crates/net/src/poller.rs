@@ -3,24 +3,24 @@
 //! Waking a thread that sleeps costs both it and the waker tens of microseconds, and a write wakes six.
 //! A client that waits for each answer before it asks again is slowed by all of those. So a thread that
 //! serves one such client spins through its waits. It knows that load by its waits, which are nearly
-//! all short, and by its few descriptors. Any other load would burn a core for little, so the thread
-//! then sleeps. See journal/spinning.md.
+//! all short, and by its disks, which are few and each soon heard from again. Any other load would burn
+//! a core for little, so the thread then sleeps. See journal/spinning.md.
 
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use baton_proto::Time;
+use baton_proto::{Time, VolumeId};
 use mio::{Events, Poll, Registry};
 
-use crate::{now, until};
+use crate::{NEVER, now, until};
 
 /// The default for the longest spin. It must outlast a round trip between threads that still sleep,
 /// or none of them would ever begin.
 const SPIN_US: u16 = 600;
-/// The descriptors of one disk's I/O on its target: the host's, two followers' and the drives'.
-const SOURCES: usize = 4;
-/// A thread spins while no more than about one wait in this many is long, or ends with another source.
-const MISS_COST: u32 = 16;
+/// The disks of one client, such as a database's tables and its log.
+const DISKS: usize = 2;
+/// A thread spins while it has about this many [hits](Verdict::Hit) for each miss, or more.
+const MISS_COST: u32 = 8;
 const SCORE_TO_SPIN: u32 = 2 * MISS_COST;
 /// So a hiccup or two don't end the spinning, and a few more do.
 const SCORE_MAX: u32 = 3 * SCORE_TO_SPIN;
@@ -60,6 +60,17 @@ impl Poller {
         self.history.score >= SCORE_TO_SPIN
     }
 
+    /// This turn has a message of that disk's I/O.
+    #[inline]
+    pub fn note_disk(&mut self, disk: VolumeId) {
+        self.history.note_disk(disk);
+    }
+
+    /// This turn has included one of another event loop, whose descriptors this one waits for.
+    pub fn note_guest(&mut self, guest: &Self) {
+        self.history.verdict = self.history.verdict.max(guest.history.verdict);
+    }
+
     /// Returns once there are events, or the deadline has passed.
     pub fn wait(
         &mut self,
@@ -68,6 +79,7 @@ impl Poller {
         awaited: Awaited,
     ) -> io::Result<()> {
         let began = now();
+        self.history.end_turn(began);
         let spin_until = began + self.history.spin(awaited);
         let mut time = began;
         loop {
@@ -83,8 +95,7 @@ impl Poller {
                     std::thread::yield_now();
                 }
                 result => {
-                    let sources = events.iter().map(|it| it.token().0);
-                    self.history.note_wait(time - began, awaited, sources);
+                    self.history.note_wait(began, time, awaited);
                     return result;
                 }
             }
@@ -92,18 +103,35 @@ impl Poller {
     }
 }
 
-/// Decides whether to spin, from the waits so far.
+/// What a wait and the turn after it say of the load. The last that applies counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Verdict {
+    /// Heartbeats, drives and background work say nothing of the clients.
+    Nothing,
+    /// A recent disk was heard from again within the longest spin.
+    Hit,
+    /// The wait was long, or another disk was heard from. So was one whose own wait was long: several deep
+    /// queues take turns at their agent, and keep a shard's waits short though none of them waits for it.
+    Miss,
+    Pause,
+}
+
+/// Decides whether to spin, from the turns so far.
 struct History {
     spin_max: Duration,
-    /// It rises by one for each short wait that a recent source ends, and falls for each other wait.
+    /// It rises by one for each hit, and falls for each miss.
     score: u32,
-    /// The descriptors that were ready last, the latest first.
-    recent: [usize; SOURCES],
+    /// The latest first, each with the end of its last turn. That is [`NEVER`] during the turn.
+    disks: [Option<(VolumeId, Time)>; DISKS],
+    /// When this turn began, and what it has shown so far.
+    woke_at: Time,
+    verdict: Verdict,
 }
 
 impl History {
     fn new(spin_max: Duration) -> Self {
-        Self { spin_max, score: 0, recent: [usize::MAX; SOURCES] }
+        let (disks, verdict) = ([None; DISKS], Verdict::Nothing);
+        Self { spin_max, score: 0, disks, woke_at: Time(0), verdict }
     }
 
     fn short_wait(&self, awaited: Awaited) -> Duration {
@@ -118,29 +146,34 @@ impl History {
         if self.score >= SCORE_TO_SPIN { self.short_wait(awaited) } else { Duration::ZERO }
     }
 
-    fn note_wait(
-        &mut self,
-        took: Duration,
-        awaited: Awaited,
-        sources: impl Iterator<Item = usize>,
-    ) {
-        let are_recent = sources.map(|source| self.note_source(source)).min();
-        self.score = match are_recent {
-            _ if took > PAUSE_IN_SPINS * self.spin_max => 0,
-            _ if took > self.short_wait(awaited) => self.score.saturating_sub(MISS_COST),
-            Some(false) => self.score.saturating_sub(MISS_COST),
-            Some(true) => (self.score + 1).min(SCORE_MAX),
-            // Turns for background work say nothing of the clients.
-            None => self.score,
+    fn note_wait(&mut self, began: Time, ended: Time, awaited: Awaited) {
+        self.woke_at = ended;
+        self.verdict = match ended - began {
+            took if took > PAUSE_IN_SPINS * self.spin_max => Verdict::Pause,
+            took if took > self.short_wait(awaited) => Verdict::Miss,
+            _ => Verdict::Nothing,
         };
     }
 
-    /// Returns whether it was among the recent ones.
-    fn note_source(&mut self, source: usize) -> bool {
-        let at = self.recent.iter().position(|it| *it == source);
-        self.recent[..=at.unwrap_or(SOURCES - 1)].rotate_right(1);
-        self.recent[0] = source;
-        at.is_some()
+    #[inline]
+    fn note_disk(&mut self, disk: VolumeId) {
+        let at = self.disks.iter().position(|it| it.is_some_and(|it| it.0 == disk));
+        // Unless another disk has come between, the thread's waits were this one's.
+        let is_prompt = |(_, heard_at)| self.woke_at - heard_at <= self.spin_max;
+        let is_hit = at.is_some_and(|at| at == 0 || self.disks[at].is_some_and(is_prompt));
+        self.verdict = self.verdict.max(if is_hit { Verdict::Hit } else { Verdict::Miss });
+        self.disks.copy_within(..at.unwrap_or(DISKS - 1), 1);
+        self.disks[0] = Some((disk, NEVER));
+    }
+
+    fn end_turn(&mut self, now: Time) {
+        self.disks.iter_mut().flatten().for_each(|(_, at)| *at = now.min(*at));
+        self.score = match std::mem::replace(&mut self.verdict, Verdict::Nothing) {
+            Verdict::Nothing => self.score,
+            Verdict::Hit => (self.score + 1).min(SCORE_MAX),
+            Verdict::Miss => self.score.saturating_sub(MISS_COST),
+            Verdict::Pause => 0,
+        };
     }
 }
 
@@ -149,17 +182,36 @@ mod tests {
     use super::Awaited::{BusyMember, Client, Member};
     use super::*;
 
-    /// The share of its waiting that a thread spins, if it has these waits over and over.
-    fn share_spun(spin_us: u16, sources: usize, waits_us: &[(u64, Awaited)]) -> f64 {
-        let mut history = History::new(Duration::from_micros(spin_us.into()));
-        let (mut waited, mut spun) = (Duration::ZERO, Duration::ZERO);
-        for (turn, &(wait, awaited)) in waits_us.iter().cycle().take(10_000).enumerate() {
-            let wait = Duration::from_micros(wait);
-            spun += history.spin(awaited).min(wait);
-            history.note_wait(wait, awaited, [turn % sources].into_iter());
-            waited += wait;
+    struct Thread {
+        history: History,
+        now: Time,
+    }
+
+    impl Thread {
+        fn new(spin_us: u16) -> Self {
+            Self { history: History::new(Duration::from_micros(spin_us.into())), now: Time(0) }
         }
-        spun.div_duration_f64(waited)
+
+        /// A wait, and the turn after it. Returns how long it spun.
+        fn turn(&mut self, wait: Duration, awaited: Awaited, disk: Option<u64>) -> Duration {
+            let (began, spun) = (self.now, self.history.spin(awaited).min(wait));
+            self.now = began + wait;
+            self.history.note_wait(began, self.now, awaited);
+            disk.into_iter().for_each(|it| self.history.note_disk(VolumeId(it)));
+            self.history.end_turn(self.now);
+            spun
+        }
+    }
+
+    /// The share of its waiting that a thread spins, if it has these waits over and over, and the disks
+    /// take turns to end them.
+    fn share_spun(spin_us: u16, disks: usize, waits_us: &[(u64, Awaited)]) -> f64 {
+        let mut thread = Thread::new(spin_us);
+        let turns = waits_us.iter().cycle().zip((0..disks as u64).cycle()).take(10_000);
+        let spun = turns.map(|(&(wait, awaited), disk)| {
+            thread.turn(Duration::from_micros(wait), awaited, Some(disk))
+        });
+        spun.sum::<Duration>().div_duration_f64(thread.now - Time(0))
     }
 
     /// An agent's waits at depth 1, while the nodes still sleep.
@@ -167,43 +219,46 @@ mod tests {
 
     #[test]
     fn a_thread_begins_to_spin_for_one_client_though_all_the_others_sleep() {
-        assert!(share_spun(SPIN_US, SOURCES, &ONE_BY_ONE) > 0.99);
+        assert!((1..=DISKS).all(|disks| share_spun(SPIN_US, disks, &ONE_BY_ONE) > 0.99));
     }
 
     #[test]
     fn a_hiccup_does_not_end_the_spinning() {
         let waits = [&ONE_BY_ONE.repeat(25)[..], &[(SPIN_US as u64 + 1, Member)]].concat();
-        assert!(share_spun(SPIN_US, 2, &waits) > 0.98);
+        assert!(share_spun(SPIN_US, 1, &waits) > 0.98);
     }
 
     #[test]
     fn a_client_that_asks_at_its_own_pace_is_slept_for() {
         let waits = [ONE_BY_ONE, ONE_BY_ONE, ONE_BY_ONE, [(350, Member), (300, Client)]].concat();
-        assert_eq!(share_spun(SPIN_US, 2, &waits), 0.0);
+        assert_eq!(share_spun(SPIN_US, 1, &waits), 0.0);
     }
 
     #[test]
-    fn a_pause_costs_one_spin_and_the_timers_of_an_idle_thread_cost_none() {
-        let mut history = History::new(Duration::from_micros(SPIN_US.into()));
-        (0..1000).for_each(|_| history.note_wait(Duration::ZERO, Member, [1].into_iter()));
-        assert!(!history.spin(Member).is_zero());
-        history.note_wait(baton_proto::limits::HEARTBEAT_INTERVAL, Member, [].into_iter());
-        (0..1000).for_each(|_| history.note_wait(Duration::ZERO, Member, [].into_iter()));
-        assert!(history.spin(Member).is_zero());
+    fn a_pause_costs_one_spin_and_turns_that_serve_no_disk_cost_none() {
+        let mut thread = Thread::new(SPIN_US);
+        (0..1000).for_each(|_| _ = thread.turn(Duration::ZERO, Member, Some(1)));
+        assert!(!thread.turn(baton_proto::limits::HEARTBEAT_INTERVAL, Member, None).is_zero());
+        assert!((0..1000).all(|_| thread.turn(Duration::from_micros(50), Member, None).is_zero()));
     }
 
     #[test]
-    fn a_thread_that_serves_many_sleeps_however_short_its_waits() {
-        assert_eq!(share_spun(SPIN_US, SOURCES + 1, &ONE_BY_ONE), 0.0);
+    fn a_thread_that_serves_many_disks_sleeps_however_short_its_waits() {
+        assert_eq!(share_spun(SPIN_US, DISKS + 1, &[(20, Member)]), 0.0);
+    }
+
+    #[test]
+    fn disks_whose_long_waits_overlap_are_slept_for() {
+        assert_eq!(share_spun(SPIN_US, DISKS, &[(400, Member)]), 0.0);
     }
 
     #[test]
     fn a_client_of_a_busy_shard_is_slept_for() {
-        assert_eq!(share_spun(SPIN_US, 2, &[(350, BusyMember), (80, Client)]), 0.0);
+        assert_eq!(share_spun(SPIN_US, 1, &[(350, BusyMember), (80, Client)]), 0.0);
     }
 
     #[test]
     fn spinning_can_be_turned_off() {
-        assert_eq!(share_spun(0, 2, &[(0, Member), (50, Client)]), 0.0);
+        assert_eq!(share_spun(0, 1, &[(0, Member), (50, Client)]), 0.0);
     }
 }

@@ -201,6 +201,7 @@ impl Server {
                 baton_net::Event::Message(shard @ Party::Shard(_), message) => {
                     if let Message::Reply(reply) = &message {
                         self.are_shards_busy = reply.share.0.is_some();
+                        self.poll.note_disk(reply.volume);
                     }
                     self.agent.handle_message(now, shard, message)
                 }

@@ -14,7 +14,7 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
-use baton_net::now;
+use baton_net::{Poller, now};
 use baton_proto::Time;
 use baton_proto::limits::HEARTBEAT_INTERVAL;
 use mio::unix::SourceFd;
@@ -35,7 +35,7 @@ pub const BURST: Duration = Duration::from_millis(2);
 
 /// An event loop whose turns any thread can take.
 pub trait Turns {
-    fn registry(&self) -> &Registry;
+    fn poller(&mut self) -> &mut Poller;
 
     /// Waits for events until `deadline`, and returns whether it has any of its own. The tokens
     /// below [`FIRST_TOKEN`] go to `guest`.
@@ -125,7 +125,7 @@ impl<T: Turns> Threads<T> {
             }
             for at in (0..guests.len()).rev() {
                 if guests[at].due <= woke {
-                    match self.serve(thread, guests[at].index)? {
+                    match self.serve(thread, own, guests[at].index)? {
                         Some(due) => guests[at].due = due,
                         None => _ = guests.swap_remove(at),
                     }
@@ -144,13 +144,14 @@ impl<T: Turns> Threads<T> {
     }
 
     /// Gives a guest its turn, unless it has left.
-    fn serve(&self, thread: usize, index: usize) -> Result<Option<Time>, Error> {
+    fn serve(&self, thread: usize, own: &mut T, index: usize) -> Result<Option<Time>, Error> {
         let mut visit = lock(&self.shards[index].visit);
         let Some(visit) = visit.as_mut().filter(|it| it.thread == Some(thread)) else {
             return Ok(None);
         };
         visit.turns.wait(Time(0), drop)?;
         visit.due = visit.turns.turn()?;
+        own.poller().note_guest(visit.turns.poller());
         Ok(Some(visit.due))
     }
 
@@ -163,9 +164,9 @@ impl<T: Turns> Threads<T> {
     }
 
     /// Sleeps while the shard is the guest of `thread`.
-    fn visit(&self, index: usize, turns: T, thread: usize) -> io::Result<T> {
+    fn visit(&self, index: usize, mut turns: T, thread: usize) -> io::Result<T> {
         let (shard, theirs) = (&self.shards[index], &self.shards[thread].registry);
-        let sources: [RawFd; 2] = [turns.registry().as_raw_fd(), shard.knock.as_raw_fd()];
+        let sources: [RawFd; 2] = [turns.poller().registry().as_raw_fd(), shard.knock.as_raw_fd()];
         let mut visit = lock(&shard.visit);
         *visit = Some(Visit { turns, due: now(), thread: Some(thread) });
         for source in &sources {

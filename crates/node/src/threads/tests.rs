@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 
-use baton_net::{Awaited, Poller};
+use baton_net::Awaited;
 use mio::{Events, Waker};
 
 use super::*;
@@ -12,8 +12,8 @@ type Job = Box<dyn FnOnce() + Send>;
 struct Jobs(Poller, Receiver<Job>);
 
 impl Turns for Jobs {
-    fn registry(&self) -> &Registry {
-        self.0.registry()
+    fn poller(&mut self) -> &mut Poller {
+        &mut self.0
     }
 
     fn wait(&mut self, deadline: Time, guest: impl FnMut(usize)) -> io::Result<bool> {
