@@ -101,6 +101,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Few, full threads](few-full-threads.md): shards share a thread while their load is light.
 - [Spaced turns](spaced-turns.md): a busy shard leaves gaps between its looks at the network.
 - [Spinning](spinning.md) for one busy disk, and for no other load.
+- [Needless spins and sleeps](needless-spins-and-sleeps.md): where 0.4.0 lost CPU.
 - [I/O threads](io-threads.md): a full agent lends its connections to them.
 - [The drain's p99](the-drains-p99.md): the stages of a write, their roofline, and what did not help.
 - [A profile-guided build](guided-build.md): what it gains, and how every release build gets it.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Current, but for [a limit on deep queues](adopting-under-load.md).
+Current, but for [a limit on deep queues](adopting-under-load.md) and [a least sleep](needless-spins-and-sleeps.md).
 
 ## Problem
 

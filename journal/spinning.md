@@ -2,7 +2,7 @@
 
 ## Status
 
-Current. It replaces the rule for spinning in [few, full threads](few-full-threads.md). An agent [does not spin for a busy shard](adopting-under-load.md).
+Current, but it [counts disks in place of sources](needless-spins-and-sleeps.md). It replaces the rule for spinning in [few, full threads](few-full-threads.md). An agent [does not spin for a busy shard](adopting-under-load.md).
 
 ## Problem
 

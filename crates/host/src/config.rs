@@ -40,7 +40,7 @@ pub struct Config {
     /// Turn it on for hosts that run KubeVirt (journal/kubernetes.md).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kubelet: Option<PathBuf>,
-    /// The longest wait that it spins through, while it serves one busy disk. The default is
+    /// The longest wait that it spins through, while it serves one or two busy disks. The default is
     /// 600, and with 0 it always sleeps.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub spin_us: Option<u16>,

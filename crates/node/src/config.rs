@@ -42,7 +42,7 @@ pub struct Config {
     /// and is not kept waiting there (journal/the-wide-peak.md).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cpus: Vec<usize>,
-    /// The longest wait that a shard spins through, while it serves one busy disk. The default is
+    /// The longest wait that a shard spins through, while it serves one or two busy disks. The default is
     /// 600, and with 0 it always sleeps.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub spin_us: Option<u16>,
