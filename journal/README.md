@@ -111,7 +111,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [A node's memory](node-memory.md): why it takes huge pages, ahead of need, and gives nothing back.
 - [vhost-user-blk](vhost-user-blk.md): a second front end, whose connections outlive the agent.
 - [Handing an agent's connections to its successor](handover.md), so that an upgrade pauses no guest.
-- [Lasting connections](lasting-connections.md): a design, not yet built, by which connections and their history outlive a crash.
+- [Lasting connections](lasting-connections.md): how guests' connections and their history outlive a crash of their agent.
 - [The order of a disk's writes](order-of-writes.md).
 - [Turns on late shards and very long links](making-up-turns.md).
 - [What trims cost](what-trims-cost.md).

@@ -1654,3 +1654,15 @@ Model-reviewed: as strict for the new rule.
 | --- | --- | --- |
 | `the_unluckiest_write_keeps_the_promise…` | Seed 17 no longer shows [T260](bugs/T260-a-rack-lost-in-a-starved-and-lossy-fleet.md), so it has a test with no mark, which holds the 10 s. The mark has moved to seed 90, whose stall of 11.1 s may not grow. Seed 17's could not pass 10.5 s. | Not yet reviewed. |
 | The tests of block devices in guests | Each guest runs at the high priority that the CSI driver's had, after two passed their 240 s on a machine with a load of 80. No limit has changed. | Not yet reviewed. |
+
+## Connections that last
+
+These took a crash of the agent as the way to close a guest's connection, which was [H302](bugs/H302-an-agents-restart-pauses-guests.md). Each now kills the holder too, and asserts what it did.
+
+| Test | Review |
+| --- | --- |
+| `a_guest_paused_by_a_crash_of_its_agent_resumes_unharmed` | Not yet reviewed. |
+| `the_status_names_a_guest_that_a_crash_has_paused_and_one_command_resumes_it` | Not yet reviewed. |
+| `a_guest_runs_on_arrival_though_that_agent_has_restarted_and_its_source_hangs` | Not yet reviewed. |
+| The control of the case `resume_fails_after_an_outage` | Not yet reviewed. |
+| `hypervisor.sh`: its first crash, and one of the three under load. A new step before those asserts that a crash alone closes nothing | Not yet reviewed. |

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-**Narrowed** to crashes, stops and the upgrade from 0.3.0. A review of admitted limits found it. A guest that does I/O stays paused until `virsh resume` has been repeated (O1). Nothing is lost.
+**Fixed** for restarts and crashes. A review of admitted limits found it. A guest that does I/O stays paused until `virsh resume` has been repeated (O1). Nothing is lost.
 
 ## Cause
 
@@ -10,11 +10,13 @@ Such a libvirt drops `<reconnect delay>`, so QEMU fails a request when its conne
 
 ## Fix
 
-An orderly restart [hands the connections over](../handover.md). After a crash nobody knows a stream's place, so it must close. Block devices and libvirt 9.2 avoid the pause.
+An orderly restart [hands the connections over](../handover.md). After a crash they [stay open](../lasting-connections.md) for 15 s, and the next agent goes on with them.
+
+A guest is still paused if its agent is away for longer, is stopped by systemd, or is killed together with its holder.
 
 ## Tests
 
-`a_guest_runs_through_restarts_of_its_agents_amid_a_failover_and_a_held_migration`. `a_guest_is_not_paused_by_a_crash_of_its_agent` is expected to fail with Debian 12's libvirt.
+`a_guest_runs_through_restarts_of_its_agents_amid_a_failover_and_a_held_migration`. `a_guest_is_not_paused_by_a_crash_of_its_agent`, and those in `host_agent/crashes.rs`.
 
 ## What a tester of the fix found
 

@@ -47,7 +47,7 @@ On every kernel, a device's requests wait while a process starts. A device whose
 ## What is left
 
 - If the nodes fill up or lose their majority just as the kernel begins to wait, that host makes and reconnects no device until they recover, or the disk is detached.
-- If the resizer itself gets SIGKILL while the kernel waits, that lasts until a reboot. [Lasting connections](../lasting-connections.md) would end this.
+- If the resizer itself gets SIGKILL while the kernel waits, that lasts until a reboot. [Lasting connections](../lasting-connections.md#what-is-left) do not end this.
 
 ## Tests
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. [Its cure](../lasting-connections.md) is designed, and not built.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,20 @@ On a block device, the agent crashed under a write. The writer used io_uring, so
 
 The kernel sends unanswered requests again on a new connection, each when its own timer ends. To the agent such a write looks new (`host/src/devices/kernel.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+A device's connection [outlives its agent](../lasting-connections.md), so the kernel resends nothing. The next agent replays the unanswered requests in their order.
 
-A delay is no cure. Let a device's socket outlive the agent, so that nothing is sent twice. Whatever holds it must know where each request ends, replay them in order, and be safe if it dies too. The same for QEMU's sockets would end [H302](H302-an-agents-restart-pauses-guests.md).
+If the connection is lost all the same, the next agent takes none of the device's requests until the kernel has resent the last. It then carries out the resent ones first (`host/src/client/resends.rs`).
 
-## Test
+## What it cost
 
-The case [`dead_writer_resent_late`](../../crates/baton/tests/cases/dead_writer_resent_late.py) is expected to fail.
+One more copy of a device's data: the decision has the figures. If the connection is lost with a write in flight, all of that device's I/O waits up to 3 s, and two overlapping writes of unknown order both get EIO.
+
+## What is left
+
+A request that the kernel has yet to send has no order among others, as on any disk. After a lost connection, a kernel thread that stalls for 50 ms at the wrong moment could make a resent write pass for a new one.
+
+## Tests
+
+The case [`dead_writer_resent_late`](../../crates/baton/tests/cases/dead_writer_resent_late.py), which also kills the holder; those in `host_agent/crashes.rs`; and `a_resent_write_goes_before_a_new_one_that_has_overtaken_it`.

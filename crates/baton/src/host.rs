@@ -77,6 +77,15 @@ enum Verb {
         #[arg(long = baton_host::vhost_user::DETACHED_FLAG)]
         is_detached: bool,
     },
+    /// For an agent: keep its guests' NBD connections open if it crashes
+    #[command(name = baton_host::HOLDER_VERB, hide = true)]
+    Holder {
+        /// Where its input listens
+        socket: PathBuf,
+        /// It is no child of the agent any more
+        #[arg(long = baton_host::vhost_user::DETACHED_FLAG)]
+        is_detached: bool,
+    },
     /// For an agent: grow a block device, and answer its requests meanwhile
     #[command(name = baton_host::RESIZER_VERB, hide = true)]
     ResizeDevice {
@@ -121,6 +130,9 @@ impl Hosts {
                 baton_host::restart(&config).map_err(|error| Error::Role(error.into()))
             }
             Verb::Relay { is_detached } => Ok(baton_host::vhost_user::run_relay(is_detached)?),
+            Verb::Holder { socket, is_detached } => {
+                Ok(baton_host::run_holder(&socket, is_detached)?)
+            }
             Verb::ResizeDevice { link, uri, size_bytes } => {
                 Ok(baton_host::run_resizer(link.as_ref(), &uri, size_bytes)?)
             }

@@ -4,7 +4,8 @@
 //! ([`baton_core::agent`]), and moves that one's messages ([`baton_net`]). The other threads sleep
 //! most of the time: one does all that touches a file (`archive`), one serves metrics, one talks to
 //! each `libvirt`, and one may look after the kernel's block devices (`devices`). Those of
-//! `handover` wait for an order to restart.
+//! `handover` wait for an order to restart, and those of `lasting` talk to the process that keeps guests'
+//! connections open through a crash.
 
 mod archive;
 mod client;
@@ -15,6 +16,7 @@ mod frontend;
 mod handover;
 mod histogram;
 mod last_write;
+mod lasting;
 mod latency;
 mod libvirt;
 mod metrics;
@@ -42,6 +44,7 @@ pub use crate::devices::{RESIZER_VERB, run_resizer};
 pub use crate::handover::{
     ASK_FLAG, Inheritance, RestartError, TAKE_OVER_FLAG, answer_predecessor, restart,
 };
+pub use crate::lasting::{HOLDER_VERB, run_holder};
 pub use crate::libvirt::{note_departure, note_start};
 use crate::server::Server;
 
@@ -79,7 +82,7 @@ pub fn check(config: &Config) -> Result<Credentials, Error> {
 }
 
 /// Serves until the process is ended or [restarted](restart). A crash loses nothing: what was
-/// acknowledged is on the replicas, and clients send the rest again.
+/// acknowledged is on the replicas, and the rest is replayed or sent again.
 pub fn run(config: Config, inheritance: Option<Inheritance>) -> Result<(), Error> {
     let credentials = check(&config)?;
     let cluster = credentials.cluster().to_string();

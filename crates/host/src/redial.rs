@@ -15,8 +15,17 @@ use serde_json::Value;
 /// Each connection comes with its export's name. Reading a command line can wait for that process's
 /// memory, so it has a thread of its own. To the frontend, it is as if the client had hung up.
 pub fn hang_up_if_harmless(connections: Vec<(UnixStream, String)>) -> io::Result<()> {
-    let hang_up = |(stream, export): (UnixStream, String)| {
-        let pid = crate::client::peer_of(&stream)?.as_raw_nonzero();
+    let work = move || {
+        let harmless = connections.iter().filter(|(stream, export)| will_redial(stream, export));
+        harmless.for_each(|(stream, _)| drop(stream.shutdown(Shutdown::Both)));
+    };
+    thread::Builder::new().name("redial".into()).spawn(work).map(drop)
+}
+
+/// Whether the client is sure to dial again, and repeat its requests. It can wait for that process's memory.
+pub fn will_redial(stream: &UnixStream, export: &str) -> bool {
+    let find_out = || {
+        let pid = crate::client::peer_of(stream)?.as_raw_nonzero();
         let arguments = fs::read(format!("/proc/{pid}/cmdline")).ok()?;
         let arguments = String::from_utf8_lossy(&arguments);
         let may_dial = !has_setting(&arguments, "runas", "user")
@@ -24,10 +33,9 @@ pub fn hang_up_if_harmless(connections: Vec<(UnixStream, String)>) -> io::Result
                 &fs::read_to_string(format!("/proc/{pid}/status")).ok()?,
                 stream.local_addr().ok()?.as_pathname()?,
             )?;
-        (may_dial && redials(&arguments, &export)).then(|| stream.shutdown(Shutdown::Both))
+        Some(may_dial && redials(&arguments, export))
     };
-    let work = move || connections.into_iter().map(hang_up).for_each(drop);
-    thread::Builder::new().name("redial".into()).spawn(work).map(drop)
+    find_out() == Some(true)
 }
 
 /// Whether it names the export in a `-blockdev`, and never without a delay, or by a way that may have

@@ -204,7 +204,7 @@ impl Sockets {
 }
 
 /// Only the agent's own user can ever have connected.
-fn bind_for_packets(path: &Path) -> io::Result<UnixListener> {
+pub fn bind_for_packets(path: &Path) -> io::Result<UnixListener> {
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     let socket = net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, flags, None)?;
     net::bind(&socket, &SocketAddrUnix::new(path)?)?;

@@ -3,6 +3,8 @@
 Its successor writes the same block, which the restarted agent acknowledges. Up to 3 s later the kernel sends the dead
 writer's write again, and the agent applies that on top.
 
+In the later tries the holder is killed too, so the connection is lost. The second write may then fail instead.
+
 With `control`, the agent is only paused.
 """
 
@@ -26,7 +28,7 @@ def waiting():
 
 
 lost = []
-for block in range(3):
+for block in range(6):
     first = machine.spawn("exec " + write(1, block).replace("-c", '-c "sleep 2500" -c'), "/first.log")
     time.sleep(2)
     # So that the write is under way at the crash.
@@ -34,6 +36,8 @@ for block in range(3):
     until(lambda: waiting() == "1", "the write was sent", 8)
     if not CONTROL:
         machine.crash_agent()
+        if block >= 3:
+            machine.ok("kill -9 $(ps -o pid,args | awk '/[h]ost holder/ { print $1 }')")
     machine.ok(f"kill -9 {first}")
     until(
         lambda first=first: machine.run(f"cat /proc/{first}/task/*/status | grep -q '^State:.[^Z]'")[0],
@@ -42,11 +46,11 @@ for block in range(3):
     )
     machine.spawn(write(2, block), f"/second{block}.log")
     machine.ok(f"kill -CONT {machine.agent}") if CONTROL else machine.start_agent()
-    until(
-        lambda block=block: "wrote 4096" in machine.ok(f"cat /second{block}.log"),
-        "the second write was acknowledged",
-        20,
-    )
+    answer = until(lambda block=block: machine.ok(f"cat /second{block}.log"), "the second write was answered", 20)
+    if "wrote 4096" not in answer:
+        assert block >= 3 and "Input/output error" in answer, answer
+        print(f"block {block}: the second write has failed")
+        continue
     time.sleep(4)
     found = machine.ok(f"dd if={device} bs=4k skip={block} count=1 iflag=direct status=none | od -An -tu1 -N1")
     print(
@@ -55,4 +59,4 @@ for block in range(3):
     )
     lost += [block] if found != "2" else []
 if lost:
-    wrong(f"a dead writer's write has overwritten an acknowledged one in {len(lost)} of 3 tries")
+    wrong(f"a dead writer's write has overwritten an acknowledged one in {len(lost)} of 6 tries")

@@ -21,7 +21,7 @@ macro_rules! cases {
 
 // `make test-cases` runs the ignored ones.
 cases! {
-    #[ignore = "a guest"] dead_writer_resent_late { known_bug!("L918" fails with "has overwritten an acknowledged one"); }
+    #[ignore = "a guest"] dead_writer_resent_late {}
     new_disk_takes_a_used_slot {}
     #[ignore = "needs Kubernetes"] read_only_pod_reads_stale { known_bug!("W930" fails with "the read-only pod read"); }
     #[ignore = "a guest"] read_only_device_reads_stale { known_bug!("W930" fails with "the read-only pod read"); }

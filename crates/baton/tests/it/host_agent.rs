@@ -1,5 +1,6 @@
 //! What a host agent owes its NBD clients, whatever they and the rest of the cluster do.
 
+mod crashes;
 mod crowds;
 mod folders;
 mod handovers;

@@ -65,10 +65,7 @@ impl Client {
             data.extend_from_slice(&so_far);
             (request, data)
         });
-        this.outbox = Outbox::default();
-        if !saved.unsent.is_empty() {
-            this.outbox.push(saved.unsent);
-        }
+        this.outbox = Outbox::with(saved.unsent);
         Ok(this)
     }
 

@@ -4,7 +4,9 @@
 //! needs, and waits for its sender. So unread replies hold up only a client's reads, and its other requests pass those.
 
 mod handover;
+mod lasting;
 mod refusal;
+mod resends;
 #[cfg(test)]
 mod tests;
 
@@ -26,7 +28,9 @@ use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 
 pub use self::handover::Saved;
+use self::lasting::Lasting;
 pub use self::refusal::Refusal;
+pub use self::resends::{Resends, SETTLING_TIME};
 use crate::last_write::LastWrite;
 use crate::nbd::{Command, Errno, Handshake, Knock, Offered, Outbox, ProtocolError};
 use crate::nbd::{REQUEST_BYTES, Request, Step, Terms, decode_request};
@@ -99,6 +103,11 @@ pub struct Client {
     pub is_alone: bool,
     /// Set while its guest seems to be paused for want of room.
     pub refusal: Option<Refusal>,
+    /// It has been decided whether its connection is to last.
+    pub is_vetted: bool,
+    lasting: Option<Box<Lasting>>,
+    /// Set while its requests wait for those that the kernel has yet to resend.
+    pub resends: Option<Box<Resends>>,
     stream: UnixStream,
     phase: Phase,
     /// Read from the socket, but not yet taken: part of a message, or requests that lack room.
@@ -135,6 +144,12 @@ pub fn peer_of(stream: &impl AsFd) -> Option<Pid> {
     Pid::from_raw(getsockopt(stream, PeerCredentials).ok()?.pid())
 }
 
+/// Whether the process is a QEMU that runs a guest.
+fn runs_guest(process: Pid) -> bool {
+    let name = std::fs::read_to_string(format!("/proc/{process}/comm")).unwrap_or_default();
+    ["qemu-system", "qemu-kvm", "kvm"].iter().any(|it| name.starts_with(it))
+}
+
 /// Asks the kernel, since an event may be out of date.
 pub fn has_hung_up(stream: &impl AsFd) -> bool {
     socket_reports(stream, PollFlags::HUP)
@@ -154,6 +169,10 @@ fn command_of(input: &[u8]) -> Option<Command> {
 impl Drop for Client {
     fn drop(&mut self) {
         self.shared.held_bytes.update(|all| all - self.held_bytes);
+        // The holder has it open too. A panic is a crash like any other.
+        if self.is_lasting() && !std::thread::panicking() {
+            self.hang_up();
+        }
     }
 }
 
@@ -173,6 +192,9 @@ impl Client {
             process: peer_of(&stream),
             is_alone: false,
             refusal: None,
+            is_vetted: false,
+            lasting: None,
+            resends: None,
             stream,
             phase: Phase::Handshake(Handshake::greet(&mut outbox.headers)),
             unread: Vec::new(),
@@ -199,6 +221,14 @@ impl Client {
         self.shared = shared.clone();
         self.recount();
         self
+    }
+
+    pub fn is_guest(&self) -> bool {
+        self.process.is_some_and(runs_guest)
+    }
+
+    pub fn is_lasting(&self) -> bool {
+        self.lasting.is_some()
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -285,6 +315,7 @@ impl Client {
     /// writes before an orderly disconnect.
     pub fn note_hang_up(&mut self) -> bool {
         self.is_gone = !self.is_leaving && self.writes_before_disconnect().is_some_and(|it| it > 0);
+        self.stop_lasting();
         (self.is_readable, self.is_shut, self.outbox) = (true, true, Outbox::default());
         self.recount();
         self.is_gone
@@ -339,8 +370,12 @@ impl Client {
 
     /// Whether all that it has read is answered, so that another process could go on from here.
     pub fn is_between_requests(&self) -> bool {
-        let has_begun = !self.unread.is_empty() || self.receiving.is_some();
-        !has_begun && self.unanswered == 0 && !self.has_unsent()
+        self.is_unused() && !self.has_unsent() && self.resends.is_none()
+    }
+
+    /// Whether it has no request, nor a part of one.
+    pub fn is_unused(&self) -> bool {
+        self.unread.is_empty() && self.receiving.is_none() && self.unanswered == 0
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -356,6 +391,8 @@ impl Client {
         let is_idle = self.unanswered == 0 && self.outbox.is_empty();
         let has_room = has_room && (!self.is_crowded() || is_idle && self.fits_in_crowd(input));
         let has_room = has_room && !(self.is_device && self.unanswered_bytes >= KEPT_BYTES_MAX);
+        // The kernel's queue bounds those.
+        let has_room = has_room || self.resends.is_some();
         self.receiving.is_some() || (has_room && (!self.is_backlogged() || self.may_read_on(input)))
     }
 
@@ -389,7 +426,14 @@ impl Client {
         scratch[..length].copy_from_slice(&unread);
         if !self.is_held_up {
             let end = self.loan.map_or(scratch.len(), |_| self.deferred_bytes + REQUEST_BYTES);
-            let result = recv(&self.stream, &mut scratch[length..end], RecvFlags::empty());
+            let place = &mut scratch[length..end];
+            self.review_record(place.len());
+            let result = match &mut self.lasting {
+                Some(it) => (it.record.receive(&self.stream, place.len()))
+                    .inspect(|bytes| place[..bytes.len()].copy_from_slice(bytes))
+                    .map(<[u8]>::len),
+                None => recv(&self.stream, place, RecvFlags::empty()).map(|it| it.0),
+            };
             length += self.note_read(result, end - length)?;
         }
         // The socket's end is read again after the deferred reads.
@@ -419,6 +463,13 @@ impl Client {
     }
 
     pub fn reply(&mut self, request: &Request, result: Result<Completion, Errno>) {
+        match self.lasting {
+            Some(_) => self.reply_in_order(request, result),
+            None => self.put_reply(request, result),
+        }
+    }
+
+    fn put_reply(&mut self, request: &Request, result: Result<Completion, Errno>) {
         let Phase::Transmission(terms) = &self.phase else {
             unreachable!("requests come after the handshake");
         };
@@ -434,7 +485,10 @@ impl Client {
     /// client reads would wake us.
     pub fn send(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         let unsent = self.outbox.len();
-        self.outbox.write_to(&self.stream)?;
+        match &mut self.lasting {
+            Some(it) if unsent > 0 => self.outbox.advance(it.record.send(&self.stream)?),
+            _ => self.outbox.write_to(&self.stream)?,
+        }
         if self.outbox.len() < unsent {
             self.idle_reviews = 0;
         }
@@ -484,7 +538,15 @@ impl Client {
         if let Some((request, mut data)) = self.receiving.take() {
             let wanted = request.payload_bytes() - data.len();
             assert_eq!(data.capacity(), request.payload_bytes(), "it would take the next request");
-            let result = recv(&self.stream, spare_capacity(&mut data), RecvFlags::empty());
+            self.review_record(wanted);
+            let result = match &mut self.lasting {
+                Some(it) => (it.record.receive(&self.stream, wanted))
+                    .inspect(|bytes| data.extend_from_slice(bytes))
+                    .map(<[u8]>::len),
+                None => {
+                    recv(&self.stream, spare_capacity(&mut data), RecvFlags::empty()).map(|it| it.0)
+                }
+            };
             self.note_read(result, wanted)?;
             self.take_once_whole(request, data, intake);
         }
@@ -497,7 +559,10 @@ impl Client {
             Phase::Transmission(terms) if data.len() == request.payload_bytes() => {
                 self.unanswered += 1;
                 self.unanswered_bytes += data.len();
-                intake.take(terms, request, data.into());
+                match &mut self.resends {
+                    Some(resends) => resends.take(request, data.into()),
+                    None => intake.take(terms, request, data.into()),
+                }
             }
             _ => self.receiving = Some((request, data)),
         }
@@ -505,18 +570,14 @@ impl Client {
     }
 
     /// A short read has emptied the socket, which spares the call that would say so.
-    fn note_read(
-        &mut self,
-        result: rustix::io::Result<(usize, usize)>,
-        wanted: usize,
-    ) -> io::Result<usize> {
+    fn note_read(&mut self, result: rustix::io::Result<usize>, wanted: usize) -> io::Result<usize> {
         let length = match result {
-            Ok((0, _)) => {
+            Ok(0) => {
                 self.is_leaving = true;
                 0
             }
             Err(rustix::io::Errno::AGAIN) => 0,
-            other => other?.0,
+            other => other?,
         };
         if length > 0 {
             self.idle_reviews = 0;

@@ -21,9 +21,7 @@ pub struct Refusal {
 impl Refusal {
     /// `None` unless the process is a QEMU that runs a guest.
     pub fn of(process: Option<Pid>, now: Time, request: &Request) -> Option<Self> {
-        let name = std::fs::read_to_string(format!("/proc/{}/comm", process?)).ok()?;
-        let is_qemu = ["qemu-system", "qemu-kvm", "kvm"].iter().any(|it| name.starts_with(it));
-        is_qemu.then_some(Self { at: now, offset: request.offset })
+        process.is_some_and(super::runs_guest).then_some(Self { at: now, offset: request.offset })
     }
 
     /// Whether this request, which has succeeded, shows that the guest runs. QEMU repeats the refused write

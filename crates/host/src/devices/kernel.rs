@@ -46,7 +46,7 @@ const SYSFS_SECTOR_BYTES: u64 = 512;
 type Attribute = Nlattr<u16, Buffer>;
 
 /// The N of `/dev/nbdN`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Index(u32);
 
 impl Index {
@@ -57,6 +57,13 @@ impl Index {
     pub fn size_bytes(self) -> io::Result<u64> {
         let sectors = fs::read_to_string(format!("/sys/block/nbd{}/size", self.0))?;
         Ok(sectors.trim_end().parse::<u64>().map_err(failure)? * SYSFS_SECTOR_BYTES)
+    }
+
+    /// How many reads and writes it has sent, or begun to, and has no answer to.
+    pub fn in_flight(self) -> io::Result<[usize; 2]> {
+        let text = fs::read_to_string(format!("/sys/block/nbd{}/inflight", self.0))?;
+        let counts = Vec::from_iter(text.split_whitespace().filter_map(|it| it.parse().ok()));
+        counts.try_into().map_err(|_| failure(text))
     }
 
     /// The names of the device mapper's devices on top of it. Any other holder's is empty.
@@ -92,6 +99,13 @@ pub fn devices() -> io::Result<BTreeMap<PathBuf, Index>> {
         Some((backend.trim_end().into(), Index(index)))
     };
     Ok(fs::read_dir("/sys/block")?.flatten().filter_map(device).collect())
+}
+
+/// The device with this backend, and how many requests it has in flight, if any of those is a write.
+pub fn writes_in_flight(backend: &Path) -> Option<(Index, usize)> {
+    let index = devices().ok()?.remove(backend)?;
+    let [reads, writes] = index.in_flight().ok()?;
+    (writes > 0).then_some((index, reads + writes))
 }
 
 /// Runs a program to its end. What it has said is the error, if it fails.

@@ -1,7 +1,7 @@
 //! Presents each attached volume as a kernel block device, for hypervisors that can't speak NBD.
 //!
-//! The kernel is one more client of the export's socket. It holds I/O while it has no connection,
-//! so a restarted agent has only to give it a new one.
+//! The kernel is one more client of the export's socket, and its connection [lasts](crate::lasting). If that is
+//! lost all the same, the kernel holds I/O until an agent gives it a new one.
 //!
 //! `/dev/nbdN` goes to another volume later. So users are given a link, whose name is never reused.
 //! The kernel remembers that name as the device's backend, and is the only record of which is which.
@@ -30,6 +30,7 @@ use baton_proto::{Generation, Time};
 
 pub use self::guests::Note as GuestNote;
 use self::keeper::Keeper;
+pub use self::kernel::{Index, writes_in_flight};
 use self::loans::Loans;
 pub use self::resizer::{RESIZER_VERB, run_resizer};
 use crate::frontend::Frontend;

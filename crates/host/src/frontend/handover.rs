@@ -49,8 +49,8 @@ impl Frontend {
             clients: self
                 .clients
                 .iter()
-                // It closes once its resizer has ended, and the kernel is then given another.
-                .filter(|(_, it)| it.loan != Some(Loan::Lent))
+                // Such a device's closes, once any resizer has ended, and the kernel is then given another.
+                .filter(|(_, it)| it.loan != Some(Loan::Lent) && it.resends.is_none())
                 .map(|(token, it)| (token.0, it.save(descriptors)))
                 .collect(),
             requests: self.requests.clone(),

@@ -33,6 +33,7 @@ impl Frontend {
             return Poll::Pending;
         }
         client.loan = Some(Loan::Lent);
+        client.stop_lasting();
         Poll::Ready(client.clone_socket().map_err(|error| error.to_string()))
     }
 
@@ -41,8 +42,10 @@ impl Frontend {
         for token in self.device_clients(key) {
             let client = self.clients.get_mut(&token).expect("it was just found");
             // It is still among those with input, if any has come.
-            if client.loan.take() == Some(Loan::Lent) && !is_intact {
-                self.clients.remove(&token);
+            match client.loan.take() {
+                Some(Loan::Lent) if is_intact => self.start_lasting(token),
+                Some(Loan::Lent) => _ = self.clients.remove(&token),
+                _ => {}
             }
         }
     }

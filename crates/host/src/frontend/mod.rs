@@ -2,6 +2,7 @@
 //! The requests of [vhost-user's](crate::vhost_user) rings go the same way.
 
 mod handover;
+mod lasting;
 mod loans;
 mod rivals;
 #[cfg(test)]
@@ -29,6 +30,7 @@ pub use self::handover::Saved;
 use self::rivals::Rivals;
 use crate::client::{Client, ClientError, Intake, Refusal, Shared};
 use crate::last_write::LastWrites;
+use crate::lasting::Holder;
 use crate::latency::Recorder;
 use crate::metrics::Metrics;
 use crate::nbd::{Errno, Offered, Request, Terms};
@@ -135,6 +137,8 @@ pub struct Frontend {
     /// If so, a connection that this process has made is a block device's.
     pub has_devices: bool,
     pub last_writes: LastWrites,
+    /// With none, no connection lasts.
+    pub holder: Option<Holder>,
     doors: BTreeMap<Generation, Door>,
     clients: FxHashMap<Token, Client>,
     vhost_user: Backend,
@@ -149,6 +153,8 @@ pub struct Frontend {
     review_at: Option<Time>,
     /// When to look at every door again, after a failed `accept`. No event tells of who still waits.
     accept_again_at: Option<Time>,
+    trim_records_at: Option<Time>,
+    look_at_resends_at: Option<Time>,
 }
 
 impl Frontend {
@@ -164,6 +170,7 @@ impl Frontend {
             meters: Meters::default(),
             has_devices: false,
             last_writes: LastWrites::default(),
+            holder: None,
             doors: BTreeMap::new(),
             clients: FxHashMap::default(),
             shards: FxHashSet::default(),
@@ -173,6 +180,8 @@ impl Frontend {
             with_output: Vec::new(),
             review_at: None,
             accept_again_at: None,
+            trim_records_at: None,
+            look_at_resends_at: None,
         }
     }
 
@@ -349,7 +358,13 @@ impl Frontend {
     }
 
     fn timers_at(&self) -> Time {
-        let timers = [self.review_at, self.accept_again_at, self.requests.retry_at];
+        let timers = [
+            self.review_at,
+            self.accept_again_at,
+            self.requests.retry_at,
+            self.trim_records_at,
+            self.look_at_resends_at,
+        ];
         timers.into_iter().flatten().fold(baton_net::NEVER, Time::min)
     }
 
@@ -375,6 +390,12 @@ impl Frontend {
             let tokens = self.doors.values().map(|door| door.token);
             let tokens = Vec::from_iter(tokens.chain(self.vhost_user.listeners()));
             tokens.into_iter().for_each(|token| self.accept(token));
+        }
+        if self.trim_records_at.take_if(|at| *at <= now).is_some() {
+            self.trim_records(now);
+        }
+        if self.look_at_resends_at.take_if(|at| *at <= now).is_some() {
+            self.look_at_resends(now, agent);
         }
         if self.requests.retry_at.take_if(|at| *at <= now).is_some() {
             std::mem::take(&mut self.requests.held)
@@ -559,7 +580,11 @@ impl Frontend {
         if let Some(volume) = client.volume() {
             client.is_alone = !rivals::tell_of_company(volume, &door.clients, &mut self.clients);
         }
+        let is_due = !client.is_vetted && client.volume().is_some() && result.is_ok();
         self.clients.insert(token, client);
+        if is_due {
+            self.vet(now, token);
+        }
         result
     }
 
@@ -609,6 +634,9 @@ impl Frontend {
                 Err(_) => {}
             }
             client.reply(&pending.request, result);
+            if client.is_lasting() {
+                self.trim_records_at.get_or_insert(now + lasting::TRIM_INTERVAL);
+            }
             if client.is_crowded() {
                 self.review_at.get_or_insert(now + REVIEW_INTERVAL);
             }
@@ -646,6 +674,7 @@ impl Frontend {
     fn check_descriptors(&self) -> io::Result<()> {
         let reserved = OWN_DESCRIPTORS
             + DESCRIPTORS_PER_SHARD * self.shards.len()
+            + self.holder.as_ref().map_or(0, Holder::descriptors)
             + self.vhost_user.descriptors();
         match getrlimit(Resource::Nofile).current {
             Some(limit) if (reserved + self.doors.len() + self.clients.len()) as u64 >= limit => {
@@ -733,16 +762,21 @@ impl<'a> ToAgent<'a> {
 
     /// Says whether the client still has input.
     fn read(
-        mut self,
+        self,
         client: &mut Client,
         scratch: &mut [u8],
         disks: &[Offered],
     ) -> Result<bool, ClientError> {
-        let result = client.receive(scratch, disks, &mut self);
+        self.feed(client, |client, this| client.receive(scratch, disks, this))
+            .map(|()| client.has_input())
+    }
+
+    fn feed<T>(mut self, client: &mut Client, hand: impl FnOnce(&mut Client, &mut Self) -> T) -> T {
+        let result = hand(client, &mut self);
         if self.has_written {
             client.shared.written_at.set(self.now);
         }
-        result.map(|()| client.has_input())
+        result
     }
 }
 

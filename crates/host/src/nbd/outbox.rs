@@ -24,6 +24,14 @@ pub struct Outbox {
 }
 
 impl Outbox {
+    pub fn with(unsent: Bytes) -> Self {
+        let mut this = Self::default();
+        if !unsent.is_empty() {
+            this.push(unsent);
+        }
+        this
+    }
+
     pub fn len(&self) -> usize {
         self.chunk_bytes + self.headers.len()
     }
@@ -47,6 +55,23 @@ impl Outbox {
         }
         all.extend_from_slice(headers);
         all.into()
+    }
+
+    /// Fills `copy` with the last of what it has yet to write.
+    pub fn copy_last(&self, mut copy: &mut [u8]) {
+        let (mut headers, mut chunks) = (&self.headers[..], self.chunks.iter().rev());
+        let mut put = |piece: &[u8]| {
+            let length = piece.len().min(copy.len());
+            let place = copy.split_off_mut(copy.len() - length..).expect("it is no longer");
+            place.copy_from_slice(&piece[piece.len() - length..]);
+            copy.is_empty()
+        };
+        let mut after = headers.len() - self.placed_bytes;
+        while !put(headers.split_off(headers.len() - after..).expect("they were counted")) {
+            let (before, chunk) = chunks.next().expect("it has so much");
+            put(chunk);
+            after = *before;
+        }
     }
 
     /// Writes until it is empty, or a short write shows that the socket is full.
@@ -81,7 +106,8 @@ impl Outbox {
         slices
     }
 
-    fn advance(&mut self, mut written: usize) {
+    /// So many bytes have been written.
+    pub fn advance(&mut self, mut written: usize) {
         while let Some((before, chunk)) = self.chunks.front_mut() {
             let of_headers = written.min(*before);
             let of_chunk = chunk.len().min(written - of_headers);
@@ -130,6 +156,11 @@ mod tests {
             assert!(
                 outbox.to_bytes().len() == outbox.len() && expected.ends_with(&outbox.to_bytes())
             );
+            for length in 0..outbox.len() {
+                let mut last = vec![0; length];
+                outbox.copy_last(&mut last);
+                assert!(expected.ends_with(&last));
+            }
             while !outbox.is_empty() {
                 write(&mut outbox);
             }

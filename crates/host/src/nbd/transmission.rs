@@ -87,6 +87,8 @@ pub struct Request {
 }
 
 impl Request {
+    pub const FIRST_BYTE: u8 = REQUEST_MAGIC.to_be_bytes()[0];
+
     /// What stands for a ring's request, where requests are counted and awaited.
     pub fn of_ring(cookie: u64, io: &Io) -> Self {
         let (command, offset, length) = match *io {
@@ -103,6 +105,23 @@ impl Request {
 
     pub fn cookie(&self) -> u64 {
         self.cookie
+    }
+
+    /// Whether both change some of the same bytes.
+    pub fn collides_with(&self, other: &Self) -> bool {
+        let end = |it: &Self| it.offset.saturating_add(it.length.into());
+        let both_change = self.command.changes_data() && other.command.changes_data();
+        both_change && self.offset < end(other) && other.offset < end(self)
+    }
+
+    /// As it was sent, if it is a write.
+    pub fn encode_write(&self) -> Vec<u8> {
+        let mut header = Vec::with_capacity(REQUEST_BYTES);
+        header.put_u32(REQUEST_MAGIC);
+        [self.flags, 1].into_iter().for_each(|it| header.put_u16(it));
+        [self.cookie, self.offset].into_iter().for_each(|it| header.put_u64(it));
+        header.put_u32(self.length);
+        header
     }
 
     /// The simple reply that fails it.

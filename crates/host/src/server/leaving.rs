@@ -40,7 +40,9 @@ impl Server {
     pub(super) fn advance_handover(&mut self, now: Time) {
         let next = || self.orders.poll().map(|order| Leaving::new(order, now));
         let Some(mut leaving) = self.leaving.take().or_else(next) else { return };
-        let is_busy = self.agent.is_yield_due() || self.exports.is_renewing_devices();
+        let is_busy = self.agent.is_yield_due()
+            || self.exports.is_renewing_devices()
+            || self.frontend.awaits_resends();
         if is_busy {
             leaving.calm_since = now;
             self.libvirt.unpause();
@@ -52,8 +54,11 @@ impl Server {
             self.leaving = Some(leaving);
             return;
         }
+        self.frontend.stop_all_lasting();
         let Order::Restart(caller) = &leaving.order else { self.stop() };
-        let reason = if !is_ready {
+        let reason = if self.frontend.awaits_resends() {
+            "a block device has yet to resend its requests: try again".into()
+        } else if !is_ready {
             "a guest has left or ended here, and its disks have yet to be let go: try again".into()
         } else if self.orders.is_stopping() {
             "it is being stopped".into()
@@ -66,6 +71,7 @@ impl Server {
         };
         warn!(reason, "not restarting");
         confirm(caller, Err(&reason));
+        self.frontend.start_all_lasting();
         self.libvirt.unpause();
         self.leaving = self.orders.poll().map(|order| Leaving::new(order, now));
     }

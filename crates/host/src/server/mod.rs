@@ -24,6 +24,7 @@ use crate::exports::{Caller, Exports};
 use crate::frontend::Frontend;
 use crate::handover::{Inheritance, Orders, Successor, confirm};
 use crate::last_write::LastWrites;
+use crate::lasting::Holder;
 use crate::libvirt::{self, Departures, Libvirt, News};
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
@@ -99,6 +100,8 @@ impl Server {
         let mut frontend =
             Frontend::new(poll.registry().try_clone()?, WAKER, sockets.clone(), metrics.clone());
         frontend.has_devices = config.devices;
+        let (holder, connections) = Holder::start(&sockets)?;
+        frontend.holder = Some(holder);
         frontend.last_writes = LastWrites::open(&sockets);
         let knows_writes = inheritance.is_some() || frontend.last_writes.is_whole();
 
@@ -163,6 +166,9 @@ impl Server {
         server.frontend.last_writes.seal();
         server.agent.turn(baton_net::now());
         server.exports.take_in_ends(&server.agent, &mut server.frontend);
+        server.frontend.start_all_lasting();
+        server.frontend.recover(baton_net::now(), &mut server.agent, connections);
+        server.agent.turn(baton_net::now());
         server.send(baton_net::now());
         Ok(server)
     }

@@ -35,12 +35,12 @@ wait $write; wait $growth
 has_mib 96
 
 echo "A growth keeps the connection, and the limit applies again after it"
-dead_links=$(dmesg | grep -c 'Receive control failed')
+dead_links=$(dead_links)
 call volume grow a --size 128M
 began=$(date +%s)
 for n in 0 1 2 3; do put "$a" $n; done
 [ $(($(date +%s) - began)) -ge 2 ]
-[ "$(dmesg | grep -c 'Receive control failed')" = "$dead_links" ]
+[ "$(dead_links)" = "$dead_links" ]
 call volume limit a --iops 1000
 
 echo "It grows beside long reads and writes"

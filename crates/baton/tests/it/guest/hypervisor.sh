@@ -27,13 +27,26 @@ refuse has "$b" 0
 baton volume grow a --size 128M --dir /cluster
 has_size "$a" $((128 << 20))
 
-echo "A write that was sent to an agent that crashed lands, as does one made while it was down"
+echo "A device keeps its connection through a crash, so the kernel has no write to resend (L918)"
+holder() { ps -o pid,args | awk '/[h]ost holder .*h1.*detached/ { print $1 }'; }
+holds_both() { [ "$(ls -l "/proc/$(holder)/fd" | grep -c baton-connection)" = 2 ]; }
+wait_until holds_both
+kill -STOP "$(agent h1)"
+put "$a" 1 & sent=$!
+wait_until is_sent "$a"
+crash h1; start h1
+wait $sent
+has "$a" 1
+[ "$(dead_links)" = 0 ]
+
+echo "If the holder is killed too, a write that was sent lands all the same, as does one made meanwhile"
 exec 3<"$a"
 before=$(readlink "$a")
 kill -STOP "$(agent h1)"
 put "$a" 2 & sent=$!
 wait_until is_sent "$a"
 crash h1
+kill -KILL "$(holder)"
 put "$b" 3 & held=$!
 # Longer than the kernel's interval between looks at a request, each of which could fail it.
 sleep 7
@@ -49,12 +62,12 @@ nodes=$(ps -o pid,args | awk '/[n]ode run .*n[12].toml/ { print $1 }')
 kill -STOP $nodes
 put "$a" 3 & sent=$!
 wait_until is_sent "$a"
-dead_links=$(dmesg | grep -c 'Receive control failed')
+dead_links=$(dead_links)
 baton host restart --config "$(config h1)"
 kill -CONT $nodes
 wait $sent
 has "$a" 3
-[ "$(dmesg | grep -c 'Receive control failed')" = "$dead_links" ]
+[ "$(dead_links)" = "$dead_links" ]
 
 echo "Many writers go through crashes with no error, and lose nothing"
 # Each has a place of its own, and writes the records to it in turn.
@@ -69,7 +82,11 @@ for place in 10 11 12 13; do
     (while [ ! -e /enough ]; do writer $place; done) &
     writers="$writers $!"
 done
-for _ in 1 2 3; do sleep 1; crash h1; start h1; has "$a" 0; done
+for round in 1 2 3; do
+    sleep 1; crash h1
+    [ $round != 2 ] || kill -KILL $(holder) || true
+    start h1; has "$a" 0
+done
 touch /enough
 for pid in $writers; do wait "$pid"; done
 

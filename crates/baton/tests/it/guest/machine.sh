@@ -24,6 +24,7 @@ config() { echo "/cluster/config/$1.toml"; }
 agent() { ps -o pid,args | awk "/[h]ost run .*$1.toml/ { print \$1 }"; }
 is_gone() { [ "$(ls "/proc/$1/task" 2>/dev/null | wc -l)" -le 1 ]; }
 crash() { pid=$(agent "$1"); kill -KILL "$pid"; wait_until is_gone "$pid"; }
+dead_links() { dmesg | grep -c 'Receive control failed' || true; }
 # Descriptor 3 holds a device open, and an agent must not inherit that.
 start() {
     LIBVIRT_DEFAULT_URI="qemu:///system?socket=/tmp/$1.libvirt" \

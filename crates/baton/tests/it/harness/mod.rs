@@ -2,6 +2,7 @@
 
 mod api;
 mod command;
+mod holders;
 mod load;
 mod s3;
 mod volatile;

@@ -21,24 +21,24 @@ use crate::harness::{BATON, Background, GIB, MIB, PATIENCE, TestCluster};
 use crate::harness::{noise, temporary_folder, wait_until};
 use crate::holds::held_write;
 
-fn request(command: Command, cookie: u64, offset: u64, length: u64) -> [u8; 28] {
+pub fn request(command: Command, cookie: u64, offset: u64, length: u64) -> [u8; 28] {
     Request { command, cookie, offset, length: length as u32 }.encode()
 }
 
-fn connect(uri: &str) -> UnixStream {
+pub fn connect(uri: &str) -> UnixStream {
     let stream = Client::connect(uri).unwrap().into_stream();
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
     stream
 }
 
-fn take(stream: &mut UnixStream, length: usize) -> Vec<u8> {
+pub fn take(stream: &mut UnixStream, length: usize) -> Vec<u8> {
     let mut data = vec![0; length];
     stream.read_exact(&mut data).unwrap();
     data
 }
 
 #[track_caller]
-fn assert_answered(stream: &mut UnixStream, cookie: u64) {
+pub fn assert_answered(stream: &mut UnixStream, cookie: u64) {
     let reply = Reply::decode(&take(stream, REPLY_BYTES).try_into().unwrap()).unwrap();
     assert_eq!(reply, Reply { cookie, error: None });
 }

@@ -148,7 +148,7 @@ fn a_guest_runs_on_arrival_though_that_agent_has_restarted_and_its_source_hangs(
     thread::scope(|scope| {
         scope.spawn(move || Ran::from(&mut script).ok());
         h1.wait_until_copying();
-        scene.cluster.process("h2").kill().unwrap();
+        scene.cluster.kill_with_holder("h2");
         scene.cluster.revive("h2");
         h1.virsh(&format!("migrate-setspeed {VM} 1000")).ok();
     });
