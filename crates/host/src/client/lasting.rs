@@ -54,6 +54,11 @@ impl Client {
         waiting.into_iter().for_each(|(request, result)| self.reply(&request, result));
     }
 
+    /// Whether an earlier, unanswered write overlaps this one. Only a lasting connection can tell.
+    pub fn is_behind_a_write(&self, request: &Request) -> bool {
+        self.lasting.as_ref().is_some_and(|it| it.record.must_wait(request))
+    }
+
     /// See [`Record::trim`].
     pub fn trim_record(&mut self) -> bool {
         self.lasting.as_mut().is_some_and(|it| it.record.trim())

@@ -5,6 +5,7 @@ mod handover;
 mod lasting;
 mod loans;
 mod rivals;
+mod room;
 #[cfg(test)]
 mod tests;
 
@@ -54,8 +55,6 @@ const WIDE_BUFFER_BYTES: usize = 1 << 20;
 /// A client that keeps another process waiting for memory, and moves no byte in so many reviews, is closed.
 const IDLE_REVIEWS_MAX: u32 = 30;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
-/// How often a device's write is tried again while its volume lacks room.
-const ROOM_RETRY: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 struct Door {
@@ -398,9 +397,7 @@ impl Frontend {
             self.look_at_resends(now, agent);
         }
         if self.requests.retry_at.take_if(|at| *at <= now).is_some() {
-            std::mem::take(&mut self.requests.held)
-                .into_iter()
-                .for_each(|id| self.retry(now, id, agent));
+            self.retry_held(now, agent);
         }
     }
 
@@ -456,8 +453,13 @@ impl Frontend {
     /// If the client has gone, its request was still seen through, and only the reply is dropped.
     pub fn finish(&mut self, now: Time, id: u64, result: Result<Completion, IoError>) {
         let pending = || self.requests.pending.get(&id);
+        let of_device = || pending().filter(|it| it.again.is_some());
         match result {
-            Err(IoError::NoSpace) if pending().is_some_and(|it| it.again.is_some()) => {
+            Err(IoError::NoSpace) if of_device().is_some() => self.hold(now, id),
+            Ok(Completion::Ok)
+                if self.has_devices
+                    && of_device().is_some_and(|it| self.has_passed_a_write(id, it)) =>
+            {
                 self.hold(now, id)
             }
             // Its guest has lost the disk, and must not run on through an error.
@@ -465,26 +467,6 @@ impl Frontend {
                 self.reply(now, id, Err(Errno::Perm))
             }
             _ => self.reply(now, id, result.map_err(Errno::from)),
-        }
-    }
-
-    fn hold(&mut self, now: Time, id: u64) {
-        self.requests.held.push(id);
-        self.requests.retry_at.get_or_insert(now + ROOM_RETRY);
-    }
-
-    /// If its connection has ended, the kernel has sent it again by another, and newer writes too.
-    fn retry(&mut self, now: Time, id: u64, agent: &mut Agent) {
-        let Some(Pending { client, key, request, again: Some(data), .. }) =
-            self.requests.pending.get(&id)
-        else {
-            return;
-        };
-        let client = self.clients.get_mut(client).filter(|it| !it.has_hung_up());
-        match client.and_then(Client::terms_mut).map(|terms| terms.io(request, data.clone())) {
-            Some(Ok(io)) if agent.accepts(*key) => agent.submit(now, id, *key, io),
-            Some(Ok(_)) => self.hold(now, id),
-            _ => self.reply(now, id, Err(Errno::NoSpc)),
         }
     }
 
@@ -612,6 +594,7 @@ impl Frontend {
     }
 
     fn reply(&mut self, now: Time, id: u64, result: Result<Completion, Errno>) {
+        self.wake_followers(now, id);
         let Some(pending) = self.requests.pending.remove(&id) else { return };
         let latency = now - pending.received_at;
         self.metrics.observe(&pending.request, result.as_ref().err().copied(), latency);

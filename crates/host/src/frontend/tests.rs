@@ -8,6 +8,7 @@ use std::time::Duration;
 use baton_proto::admin::{ExportedVolume, Limits};
 use baton_proto::{Grant, HostId, NodeId, ShardId};
 
+use super::room::ROOM_RETRY;
 use super::*;
 use crate::handover::{Outgoing, Parcel, State, decode, encode, open};
 
@@ -237,4 +238,24 @@ fn the_handovers_match_the_samples() {
         assert_eq!(host.taken(), [4096, 4096, 4096, NEW_BYTES]);
         assert_eq!(host.frontend.clients.values().filter_map(Client::volume).count(), 2);
     });
+}
+
+/// L1240.
+#[test]
+fn a_devices_write_that_has_passed_one_that_lacked_room_is_done_again_behind_that() {
+    let mut host = Host::new();
+    host.frontend.has_devices = true;
+    let mut device = host.connect();
+    device.write_all(&[write(OLD_BYTES), write(NEW_BYTES)].concat()).unwrap();
+    host.turn(|| {});
+    let (Host { frontend, agent, .. }, later) = (&mut host, Time(0) + ROOM_RETRY);
+    frontend.finish(Time(0), 1, Err(IoError::NoSpace));
+    frontend.finish(Time(0), 2, Ok(Completion::Ok));
+    for (id, held) in [(1, &[2][..]), (2, &[])] {
+        frontend.receive(later, agent, &mut [0; READ_BYTES]);
+        assert!(frontend.requests.pending.contains_key(&2), "it is acknowledged too soon");
+        assert_eq!(frontend.requests.held, held);
+        frontend.finish(later, id, Ok(Completion::Ok));
+    }
+    assert!(frontend.requests.pending.is_empty());
 }
