@@ -1,10 +1,10 @@
 # Lasting connections: a guest's connection and its history outlive its agent
 
-**Status:** designed, not built.
+**Status:** current. It ends L918, L921, H963 and H302's crashes, and not H956's rest.
 
 ## Problem
 
-A [handover](handover.md) keeps NBD connections through an orderly restart. A crash closes them, and the agent forgets what it knew of its guests. Five open bugs follow from that.
+A [handover](handover.md) keeps NBD connections through an orderly restart. A crash closed them, and the agent forgot what it knew of its guests. Five bugs followed from that.
 
 | Id | What happens | What was lost |
 | --- | --- | --- |
@@ -44,131 +44,79 @@ These were not measured, since they cure too little:
 
 ## Decision
 
-The agent keeps each connection's state in a **record**, a file that it maps. A **holder** process keeps a copy of each socket open, and never reads or writes it.
-The agent stays alone on the data path. A successor takes the sockets from the holder, and goes on from the records.
+The agent keeps a connection's state in a **record**, in memory that it shares ([`host/lasting`](../crates/host/src/lasting/mod.rs)). A **holder** process keeps the socket and the record open, and uses neither.
+The agent stays alone on the data path. Its successor gets both from the holder, sends the unsent replies, and replays the unanswered requests in order.
+
+### Which connections last
+
+Only those of block devices, and of a QEMU that runs a guest and would not dial again. A QEMU with `reconnect-delay` already repeats its requests. A tool such as `qemu-img` is better off with an error than with a wait.
+All of those run as before, with no record and no holder.
+
+A device waits for ever, as it did with no connection. A guest's connection closes after 15 s with no agent, since QEMU can't pause, migrate or shut down while a request hangs.
 
 ### The record
 
-It is `connections/ID` in the sockets' folder, with mode 0600, since it holds guests' data. That folder is a tmpfs under systemd, so a reboot ends records and sockets together.
-Where it is on a disk, use a memfd that the holder keeps instead, so that no guest's data is written back. A record of another boot id is ignored.
+It is a memfd with the two streams as they are: the bytes received, and the replies. One byte marks a request as answered. `msg_len` shares a word with the count of earlier calls, so one store adds the two.
+Once most of it is done with, the rest is copied to a second side, and one store changes sides. A successor is thus a new client whose input begins with the unanswered requests.
 
-| Part | Contents |
-| --- | --- |
-| Header | Format number, boot id, the socket's inode, generation, `Terms`, `is_device`, the peer's pid, and which of two cursors is in force |
-| Two cursors | The bytes of the staging area that are parsed and filled, the write that is being received, the replies that are being sent, and the next arrival number. Each has its own `mmsghdr` for each direction |
-| Staging area | What `Client::unread` is today |
-| Slots | One for each unanswered request: arrival number, `Request`, state, and the place of its data |
-| Arena | Writes' data. It takes the place of the `Vec` that each gets today, through `Bytes::from_owner`, so nothing more is copied |
+The record is only a copy. So the agent can give it up at any moment, and make another later. It does so for a handover, whose parcel is still 0.4.0's, and for a loan to a resizer.
 
-**Every change is committed by one store.** The agent fills in the idle cursor, with `msg_len` zeroed, and then flips the header's index with a release store. A slot counts only if its arrival number is below the cursor's.
-A successor takes the cursor in force, and adds its two `msg_len`s. It thus knows exactly how much was read and sent, and parses the rest of the staging area again.
-
-The pages that a call writes to must be present, since a fault under SIGKILL could lose `msg_len`. So lock the header's page, and `fallocate` the arena before it is used. If that fails, stop reading from the client, as when the window is full.
-An idle connection keeps one page. Today all clients share one scratch buffer; keep that by sharing one staging area among them, which names its present connection, and copy only a partial message into that connection's own record.
-
-**A reply that is half sent must be finished with the same bytes.** Headers are in the record. A read's data is not, since it lies in the network's buffers, and to put it there would be a copy. So:
-
-- A successor reads that range again, before it replays any write, and sends the remaining bytes.
-- Those may be newer than the first part, if a write overlapped the read. A block device allows that only at a sector's boundary. So before each `sendmmsg`, cut the data into pieces of whole sectors, none larger than the socket takes whole (half of its send buffer, and at most 32 KiB). Check on both kernels that Unix sockets stop only between such pieces. If they don't, copy reads' data into the arena, and price that.
-- If the second read fails, the reply can't be finished. Close the connection.
-
-### Replaying in order
-
-The successor opens a new session, which shuts out all that the dead agent had in flight. It then submits the unanswered requests in order of arrival, across all of a disk's connections, before it reads anything new.
-
-Order alone is not enough. Part of a long write may have landed, and been overwritten by a later write that was acknowledged. To send it again whole would undo that: it is the planted bug `handover-repeats-writes`.
-A handover avoids this by passing on the number of each piece in flight, which would cost a store for each piece. Use this rule instead:
-
-> A write's slot is freed, and its reply sent, only once every earlier write that it overlaps is finished too.
-
-Unanswered writes that overlap then form an unbroken suffix of their order, and replaying them gives the same bytes. A read that overlaps an unfinished write may have seen part of it, so reads of such a range wait until it has been replayed.
-Guests seldom have overlapping writes in flight, and the agent already looks for overlaps, so the rule should cost nothing. Measure that.
-
-A replayed write that meets the fence may have landed in its first life. It gets EIO, and not EPERM, as a write that QEMU resends does today.
-A held destination's slots are replayed as held, and only if the history shows that their guest has not ended.
-
-### The holder
-
-It is the vhost-user relay's process, given a second job, so there is still one helper for each agent. It already leaves the agent's children, and survives `KillMode=process`.
-
-- The agent passes it each socket once the handshake has ended, and says when to drop one. A client's first request is read only after that send.
-- The agent ends a connection with `shutdown`, since a `close` no longer does. So a fence never depends on the holder.
-- The holder listens on a socket of mode 0600. A successor asks for all sockets, and matches them with records by inode. It shuts down a socket that has no record, or whose export is over, and deletes a record that has no socket.
-- The holder drops a socket whose peer has hung up only on an agent's word, since writes before an orderly disconnect may be unread in it. It keeps at most as many as the agent's limit of descriptors, and ends with the last.
-- A stop with no successor now holds guests' I/O, where it closed their connections. That is what devices and vhost-user do already. It goes in the release notes.
-- A record that has been replayed three times with no answer in between may be what crashes the agent. Close that connection.
+Part of a long write may have landed, and been overwritten by a later one. To replay it whole would undo that. So a write is not acknowledged before each earlier one that it overlaps.
+A replayed write that meets the fence may have landed in its first life, and gets EIO instead of EPERM. A client that has hung up is not replayed. Nor is a record after eight replays with no answer, since its request may be what ends the agents.
 
 ### If the holder is killed
 
 | Killed | What happens |
 | --- | --- |
-| The holder | The agent has every socket. It sees the line close, starts another holder, and passes them again. No guest notices |
-| The agent | As above. A successor that is killed in its turn has changed the records only by the same commits |
-| Both | The sockets close. QEMU behaves as today. A device needs the rule below |
+| The holder | The agent starts another. No guest notices |
+| The agent, and 0.4.0 starts | The holder finds an agent serving that has not called it, and ends. That took 0.7 s |
+| Both | The sockets close. A QEMU behaves as before. A device's requests wait until the kernel has resent the last, and the resent ones go first |
 
-A device that gets a new connection has *old* requests to resend, among new ones. The successor answers none of its writes until it has received as many requests as `/sys/block/nbdN/inflight` counts. That is a condition, and takes up to 3 s.
-It then applies the old ones first. It tells them apart by their handles: the upper half counts how often that tag has been sent, and the record keeps the last count that was answered for each tag. A new request has the next count, and a resent one a higher.
-
-This rests on reading `nbd_send_cmd`, and holds only with the I/O scheduler `none`, which the agent must then set. Step 1 checks it. With no record, or if the check fails, the successor still waits for all of them.
-If two that overlap can't be ordered, it fails both with EIO, which loses nothing that was acknowledged.
+A resent request was in `/sys/block/nbdN/inflight` all along, and a new one adds to that count. That tells them apart, unless both come within about 100 ms. Two writes that overlap, and whose order is unknown, both get EIO ([`client/resends.rs`](../crates/host/src/client/resends.rs)).
 
 ### The history
 
-One small mapped file for each generation lies beside the records, and outlives connections. It has:
+[L921](bugs/L921-a-guest-ends-unseen-and-its-held-write-lands.md) and [H963](bugs/H963-an-agent-forgets-that-a-guest-has-left.md) say how it is kept. Only each generation's last write needs a mapped file. The rest is in the hook's notes, or goes with a handover.
 
-| Field | Replaces | Written |
-| --- | --- | --- |
-| When a write was last taken | `Shared::written_at` | One store, before the write is submitted |
-| When its devices were made | `Devices::made_at`, which an inherited device has as zero | Before they are made |
-| When a guest last ended, and whether its renewal is due | `Exports::ended`, `Devices::retiring` | Before any other step |
-| Since when every guest's end has been noted, and until when | The watch's start | At each break in the watch |
+## Figures
 
-Times are of `CLOCK_MONOTONIC`, and count only under the same boot id.
+Optimised builds ran side by side, on a machine with a load of about 90. The benchmark's clients passed as QEMUs where they were to last. Each cell is the ratio of CPU per request, with the median first.
 
-**The hook notes every guest's end,** and not only migrations (`libvirt/departures.rs`). An agent no longer empties that folder as it starts, and `,unserved` goes: a note counts if it is later than the generation's last write, which now survives.
-A successor takes in the notes before it replays or reconnects anything. If a held generation's guest has ended, it renews the devices, and drops the held slots. That ends L921.
+| Load | Connections | Against | Whole cluster | Agents alone |
+| --- | --- | --- | --- | --- |
+| A quarter of the drain, 7 s, five runs | None last | The build before | 0.99 (0.95 to 1.03) | 1.01 (0.96 to 1.07) |
+| The same | All last | The build before | 1.03 (1.01 to 1.07) | 1.08 (1.05 to 1.15) |
+| The same for 15 s, after 20 s of warm-up, three runs | All last | None last | 1.03 (1.02 to 1.03) | 1.05 (1.04 to 1.07) |
+| Reads and writes of 256 KiB, three runs | All last | The build before | 1.03 (1.02 to 1.09) | 1.15 (1.11 to 1.20) |
 
-A gap in the watch is no break if the hook is known to have run throughout. The hook shows that by also noting each guest's start, so a guest whose start has a note would have left one at its end.
-KubeVirt has no hook. There a generation has only one launcher, so a launcher whose libvirt still shows the same domain id proves the same. In any other case the gap is a break, and writes stay held until `switch` or `finish`, as today.
+The aim was 1%, and connections that last miss it. In a profile, the record took about 4% of an agent's time, and the copies were the largest part. Requests and replies could use the record's memory in place, but that needs an allocator in it.
 
-### Upgrading from 0.4.0
-
-Nothing here is in a message between machines, so it needs no cluster version. The record and the history each get a format number and a sample.
-
-- `baton host restart` from 0.4.0 hands over a parcel, as today. The successor makes records from it, and starts a holder, before it reads anything. 0.4.0 may have answered the later of two overlapping writes, so those that it hands over are marked, and a crash before they finish closes their connection.
-- The parcel stays, since it passes on the pieces in flight, and so gives exact answers. It also allows a restart back to 0.4.0. Before that `exec` the agent ends the holder's copies and deletes the records, since 0.4.0 would not keep them up.
-- A record is believed only if the holder still has its socket, or if it names the last agent that held the data folder. That covers a crash followed by a start of 0.4.0, whose devices would otherwise never reconnect: so the holder also shuts down every socket if the folder's lock is taken and nobody asks for them within 10 s.
-- A running relay of 0.4.0 keeps its vhost-user connections. The holder is a new process beside it.
-- A generation with no history starts as today: nothing is known.
-
-### Steps
-
-Each can land by itself.
-
-1. In `guest/`, on Linux 6.1 and 6.12, test the three things that were only read or measured elsewhere: `msg_len` under kills, where a Unix socket cuts a send, and the handles of resent requests.
-2. The history, and the hook's notes. This ends L921 and H963.
-3. The rule for overlapping writes, in `core/agent`. Give the simulator a crash that replays unanswered requests in order, and plant the bug of leaving the rule out.
-4. `client/record.rs`: the format, and its commits, as a type that can be tested alone. `Client` keeps its state there. Measure it.
-5. The holder, and recovery from records. This ends H302, and L918 under one fault.
-6. The rule for a device's new connection. This ends L918.
-7. Delete the resizer's relay, the loans and the waiver's part in them. The resizer then only makes its call, since no request needs a command any more. Keep its lock, and the check that writes are not held.
-
-### Tests that must pass
-
-| Test | It shows |
+| Test | Result |
 | --- | --- |
-| The record alone, stopped after each of its stores and calls, with streams cut at every byte | The successor has the same requests, and sends each reply once |
-| 2,000 kills of a real agent under `host_agent/handovers.rs`'s load: overlapping, half-sent and unread requests, and unread replies | No connection closes, and every sector reads right |
-| The same with kills of the holder, of the successor as it recovers, and of both | Connections close only in the last |
-| `a_guest_is_not_paused_by_a_crash_of_its_agent`, unmarked | H302 |
-| On both kernels: a writer with io_uring is killed under a crashed agent, and its successor writes the same block. Again with the holder killed too | L918 |
-| A held guest ends while no agent runs, another starts, and the migration is switched | L921: the first one's write never lands |
-| A migration with a crash, and with a reload, of either agent at each step, on sockets and on devices | H963: no write stays held |
-| `growth.sh`, with the resizer killed while the kernel waits | H956's rest |
-| A detach and a fence while no agent runs | The successor closes the connection, and replays nothing |
-| A restart from 0.4.0 and back under load, and a crash followed by 0.4.0 | The upgrade |
-| The benchmark, three times in turns | IOPS per busy core within 2%, and an idle connection within two pages |
+| 3,000 kills of an agent, and 30 of its holder, under four clients with overlapping writes | 29,571 rounds read right, and no connection closed |
+| Real devices under Linux 6.1 and 6.12, with eight checking threads: 128 kills of the agent | No error, no wrong sector and no reconnection |
+| The same, with 53 kills of both | No error and no wrong sector. I/O mostly went on after 3 to 4 s, and at worst after 10 |
+| 15 times under load: a handover from 0.4.0, a crash, and a handover back | No connection closed, and all read right |
 
 ## What went wrong
 
-The first idea was a relay, as for vhost-user. That one passes only control messages. For NBD it would be on the data path, more than triple the CPU that a request's socket costs, and only move the fault to another process.
+The first idea was a relay, as for vhost-user. For NBD it would be on the data path, more than triple the CPU that a request's socket costs, and only move the fault to another process.
+
+The design on paper changed as it was built:
+
+| It had | Why not |
+| --- | --- |
+| Slots, an arena, and files matched with sockets by inode | A memfd that the holder keeps needs no boot id, matching or clean-up. Copying the streams needs no allocator |
+| A half-sent read is read again, and cut at sectors | It rests on where the kernel cuts a send, and the second read can fail. A copy is exact |
+| The rule for overlaps in `core/agent` | Only the order of replies matters, and only on these connections |
+| The holder is the relay's process | The relay's packets can never change, and the two end at different times |
+| A resent request is known by its handle | That needs a count for each tag that outlives everything, and another I/O scheduler |
+
+At first a record gave back its free pages every few seconds. That cost two page faults a request, and 6% of the cluster's CPU in the median of three runs. It now keeps 128 KiB in each of its four areas, once it has needed them.
+
+## What is left
+
+- H956's rest. The design was to delete the resizer's relay. But a device's connection still closes at `systemctl stop`, at a detach, and if both processes are killed. Each of those would then stop a host's devices if the kernel was waiting, where only a SIGKILL of the resizer does now.
+  The resizer could instead keep a record, and the agent take the connection back from that.
+- A crash in a handover, or before the successor has answered what it was handed, closes the connection.
+- The agent stores to the record's first page just before each call. If that page were swapped out during the call, and the agent killed, the kernel might fail to store `msg_len`. That was not seen.
