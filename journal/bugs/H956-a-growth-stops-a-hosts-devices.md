@@ -52,3 +52,4 @@ On every kernel, a device's requests wait while a process starts. A device whose
 ## Tests
 
 `a_growth_that_waits_for_requests_survives_a_crash_a_reload_and_a_detach` runs on Linux 6.12. The other steps of `hypervisor.sh` now run on both kernels.
+`a_growth_survives_a_kill_of_its_resizer` is expected to fail.

@@ -62,6 +62,13 @@ fn a_growth_that_waits_for_requests_survives_a_crash_a_reload_and_a_detach() {
     run_in_guest(Linux::V6_12, "growth.sh", &[], GUEST_SECONDS_MAX);
 }
 
+#[test]
+#[ignore = "it waits in vain for a minute"]
+fn a_growth_survives_a_kill_of_its_resizer() {
+    baton_known_bug::known_bug!("H956" fails with "waited in vain until has_grown");
+    run_in_guest(Linux::V6_12, "killed_resizer.sh", &[], GUEST_SECONDS_MAX);
+}
+
 /// The guest has busybox, `baton` and a mock of libvirt, and these of the machine's programs in `/usr/bin`.
 pub fn run_in_guest(linux: Linux, script: &str, programs: &[&str], seconds_max: u32) {
     let dir = temporary_folder();
