@@ -1666,3 +1666,9 @@ These took a crash of the agent as the way to close a guest's connection, which 
 | `a_guest_runs_on_arrival_though_that_agent_has_restarted_and_its_source_hangs` | Not yet reviewed. |
 | The control of the case `resume_fails_after_an_outage` | Not yet reviewed. |
 | `hypervisor.sh`: its first crash, and one of the three under load. A new step before those asserts that a crash alone closes nothing | Not yet reviewed. |
+
+## A race with promotions
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `snapshots_hold_through_deletions…` | It rests before it asks what a snapshot holds ([H1220](bugs/H1220-a-test-races-with-promotions.md)). Its cases and bounds are the same. | Not yet reviewed. |

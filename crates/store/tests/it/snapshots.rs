@@ -132,6 +132,8 @@ impl Volume {
     /// row, and a snapshot only those that have been written.
     fn check_deletion(&mut self, at: usize) {
         self.merge_down();
+        // Promotions follow a merge. One that ended later would keep a home which was counted as freed.
+        self.rig.rest(2);
         let (said, before) = (self.held_alone()[at], self.rig.store.footprint_bytes(VOLUME));
         self.delete(self.snapshots()[at].id);
         self.merge_down();
