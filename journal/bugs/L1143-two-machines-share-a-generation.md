@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Fixed.
 
 ## Who found it
 
@@ -14,14 +14,20 @@ A host's name was given to another machine while its VM was attached. The new ma
 
 ## Cause
 
-A change of a host's key gives its attachments no new generation (`promote`, in `control/src/members/registrar.rs`). Only the session is fenced, by the certificate's serial, and the old agent opens a new one with its new serial.
+A change of a host's key gives its attachments no new generation. Only the session is fenced, by the certificate's serial, and the old agent opened a new one with its new serial.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+Each session's id begins with a mark of its machine, which the agent keeps in its data folder (`core/src/agent/machine.rs`). An agent that starts with a new serial notes the exports that it has restored. If one of their volumes has another machine's session, it does not replace that: the disk is fenced there, through any restart, and the agent's log names the way on. A new attachment has a new path, which the stale guest can't reach.
 
-End the first machine's exports once another has opened them. Or refuse `join --again` from another machine while the host has attachments.
+A new generation at each `join --again` was not chosen, since that would fence the guests of a host that has only lost its credentials. Nor was a refusal of the join, since a controller can't tell the two cases apart.
 
-## Test
+Two cases are left. The first machine has lost its data folder, while its guest runs on and dials again. Or the other machine ran 0.4.0, whose sessions have no mark.
 
-The case [`two_machines_share_a_generation`](../../crates/baton/tests/cases/two_machines_share_a_generation.sh) is expected to fail.
+## What it cost
+
+A session's id has 40 random bits, where it had 64. No message changes. The agent has one more small file, `machine.*`, which 0.4.0 ignores.
+
+## Tests
+
+The case [`two_machines_share_a_generation`](../../crates/baton/tests/cases/two_machines_share_a_generation.sh), and `a_machine_that_joins_again_writes_only_if_no_other_has_served_its_guest_meanwhile` in the agent's tests.

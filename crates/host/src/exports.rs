@@ -46,6 +46,8 @@ pub struct Exports {
     unconfirmed: BTreeSet<Generation>,
     /// Those that were restored. Their guests may have yet to connect again.
     restored: BTreeSet<Generation>,
+    /// Those that another machine has served meanwhile. They are fenced, and yet are still this host's.
+    superseded: BTreeSet<Generation>,
     /// Those whose guests have ended while their writes were held, each with when that was heard.
     ended: BTreeMap<Generation, Time>,
     /// Who waits for each order's markers.
@@ -67,6 +69,7 @@ impl Exports {
             untried: BTreeMap::new(),
             unconfirmed: BTreeSet::new(),
             restored: BTreeSet::new(),
+            superseded: BTreeSet::new(),
             ended: BTreeMap::new(),
             marking: BTreeMap::new(),
             last_order: 0,
@@ -211,6 +214,17 @@ impl Exports {
         self.archive.note(generation, agent.exported(generation));
     }
 
+    pub fn note_superseded(&mut self, generation: Generation, agent: &Agent) {
+        if self.superseded.insert(generation) {
+            error!(
+                %generation,
+                attachment = agent.exported(generation).map(|it| it.attachment),
+                "another machine has served this attachment under this host's name, so its writes are \
+                 refused here: end its guests on both, and then delete the attachment and create it again"
+            );
+        }
+    }
+
     pub fn note_marked(&mut self, order: u64) {
         self.answers.extend(self.marking.remove(&order).map(|caller| (caller, Ok(Done::Ok))));
     }
@@ -275,6 +289,12 @@ impl Exports {
                 Some(Standing::Open | Standing::Opening) => {
                     self.waiting.push(waiting);
                     continue;
+                }
+                // Otherwise the catalog would keep the other machine's path.
+                Some(Standing::Fenced) if self.superseded.contains(&waiting.generation) => {
+                    Ok(Done::Exported {
+                        socket: frontend.socket(waiting.generation).display().to_string(),
+                    })
                 }
                 Some(Standing::Fenced) | None => Err(CommandError::Fenced),
             };
@@ -393,6 +413,7 @@ impl Exports {
         agent.unexport(generation);
         self.unconfirmed.remove(&generation);
         self.restored.remove(&generation);
+        self.superseded.remove(&generation);
         self.ended.remove(&generation);
         frontend.close(generation);
         self.devices.iter_mut().for_each(|devices| devices.remove(generation));

@@ -19,6 +19,7 @@ mod last_write;
 mod lasting;
 mod latency;
 mod libvirt;
+mod machine;
 mod metrics;
 mod monitor;
 pub mod nbd;

@@ -198,7 +198,7 @@ impl Host {
                         ));
                     }
                 }
-                Event::HeldLong(_) | Event::AskAboutGuests { .. } => {}
+                Event::HeldLong(_) | Event::Superseded(_) | Event::AskAboutGuests { .. } => {}
                 Event::Marked { id: tag } => {
                     self.marking.remove(&tag);
                     let done = AdminMessage::Done { tag, result: Ok(Done::Ok) };

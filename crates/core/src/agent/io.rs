@@ -106,6 +106,8 @@ pub enum Event {
     HoldLifted(Generation),
     /// A write has long waited for the source to let go. It comes once.
     HeldLong(Generation),
+    /// A disk of this generation is fenced here, since [another machine](super::Machine) has served it.
+    Superseded(Generation),
 }
 
 /// Ties a hypervisor's answer to the moment at which it was asked for.

@@ -29,7 +29,7 @@ use crate::libvirt::{self, Departures, Libvirt, News};
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
 use crate::sockets::Sockets;
-use crate::{Config, Error};
+use crate::{Config, Error, machine};
 
 /// How the other threads say that they have something for this one.
 const WAKER: Token = Token(0);
@@ -127,6 +127,9 @@ impl Server {
         let path = config.data.join("exports");
         let exports = Archive::open(&path, inherited, sockets, directory.clone(), wake.clone())
             .and_then(|(archive, saved)| {
+                let restored = saved.iter().map(|it| it.grant.generation).collect();
+                let serial = credentials.certificate().serial;
+                agent.set_machine(machine::load(&config.data.join("machine"), serial, restored));
                 let mut exports = Exports::new(HostId::named(&config.name), archive, devices);
                 exports.restore(saved, &mut agent, &mut frontend).map(|()| exports)
             })
@@ -262,6 +265,9 @@ impl Server {
                  block devices throughout: if the guest is to run here, and is the first to have had \
                  them, use `baton migration switch` or `finish`, and otherwise `abort`"
             ),
+            agent::Event::Superseded(generation) => {
+                self.exports.note_superseded(generation, &self.agent)
+            }
             agent::Event::Marked { id } => self.exports.note_marked(id),
             agent::Event::ExportChanged(generation) => {
                 self.exports.note_changed(generation, &self.agent)

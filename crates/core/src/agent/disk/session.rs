@@ -18,12 +18,11 @@ use baton_proto::{
     Answer, Generation, Grant, Op, Outcome, ROUND_BITS, Record, Refusal, Reply, SessionId, Time,
     Writer,
 };
-use rand::RngExt;
 
 use super::order::{Order, Sent, leaves_doubt, may_park};
 use super::{Errand, Queue};
 use crate::agent::job::{Jobs, Numbered};
-use crate::agent::{Context, IoError, Standing};
+use crate::agent::{Context, Event, IoError, Standing};
 use crate::tuning::RECENT;
 
 pub struct Session {
@@ -206,6 +205,13 @@ impl Session {
                 self.settle_abandoned(cx, jobs, order, next_sequence, backlogged_since);
                 self.is_fenced = true;
             }
+            (
+                Phase::Opening,
+                &Answer::Committed { outcome: Outcome::SessionIs(Some(current)), .. },
+            ) if cx.machine.is_superseded(self.grant.generation, current) => {
+                (self.is_fenced, self.inherited) = (true, None);
+                cx.events.push_back(Event::Superseded(self.grant.generation));
+            }
             // That session is from an earlier run of this agent, so we replace it. If ours had been
             // open already, the other would be from a later run, and we would be the one fenced.
             // Ours may have been current unknown to us, and a late `Open` may name it as the one to
@@ -241,7 +247,7 @@ impl Session {
         if let Phase::Draining(refusal) = self.phase
             && !queue.flights().any(|flight| flight.errand.is_write())
         {
-            let previous = std::mem::replace(&mut self.id, SessionId(cx.rng.random()));
+            let previous = std::mem::replace(&mut self.id, cx.draw_session());
             self.earlier.push(previous);
             self.phase = Phase::Reopening(refusal);
             self.send_open(queue, Some(previous));

@@ -49,6 +49,7 @@ struct Volume {
 
 struct Story {
     agent: Agent,
+    machine: Machine,
     export: Export,
     now: Time,
     volumes: BTreeMap<VolumeId, Volume>,
@@ -95,6 +96,7 @@ impl Story {
         let now = Time(0) + Duration::from_secs(1);
         Self {
             agent: Agent::new(0, now),
+            machine: Machine::default(),
             volumes: volumes.iter().map(|volume| (volume.id, empty())).collect(),
             export: Export {
                 attachment: "vm".into(),
@@ -140,6 +142,7 @@ impl Story {
     fn start_agent(&mut self) {
         self.last_id += 1;
         self.agent = Agent::new(self.last_id, self.now);
+        self.agent.set_machine(self.machine.clone());
         for shard in shards() {
             self.agent.handle_link(self.now, Party::Shard(shard), Link::Up);
         }

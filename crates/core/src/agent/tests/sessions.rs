@@ -425,3 +425,31 @@ fn a_write_that_landed_before_a_later_run_and_a_move_is_not_called_fenced() {
     assert_eq!(story.sectors(1, 1), [1]);
     assert_eq!(story.result(write), Some(Err(IoError::Unconfirmed)));
 }
+
+/// L1143.
+#[test]
+fn a_machine_that_joins_again_writes_only_if_no_other_has_served_its_guest_meanwhile() {
+    for restart in [Story::restart, Story::hand_over] {
+        for (mark, outcome) in [(1, Ok(Completion::Ok)), (2, Err(IoError::Fenced))] {
+            let mut story = Story::owner(1);
+            story.machine.mark = 1;
+            story.restart();
+            story.serve_all();
+
+            let first = std::mem::replace(&mut story.agent, Agent::new(0, story.now));
+            story.machine.mark = mark;
+            story.restart();
+            story.serve_all();
+
+            story.agent = first;
+            story.machine = Machine { mark: 1, before_join: [GRANT.generation].into() };
+            for _ in ["the join's restart", "a later one"] {
+                restart(&mut story);
+                let write = story.write(1, 0, 4 * KIB, 1);
+                story.serve_all();
+                assert_eq!(story.result(write), Some(outcome.clone()));
+                assert_eq!(story.sectors(1, 1), [outcome.is_ok().into()]);
+            }
+        }
+    }
+}
