@@ -20,13 +20,16 @@ struct Saved {
 /// `restored` are the generations that the agent's last run has saved. A folder that can't be
 /// used must not keep it from serving those.
 pub fn load(path: &Path, serial: Serial, restored: BTreeSet<Generation>) -> Machine {
-    let complain = |error: &_| warn!(path = %path.display(), %error, "can't keep the machine's mark");
+    let complain =
+        |error: &_| warn!(path = %path.display(), %error, "can't keep the machine's mark");
     let (slots, document) = Slots::open(path).inspect_err(complain).ok().unzip();
     let last: Option<Saved> = document.flatten().and_then(|it| serde_json::from_slice(&it).ok());
     let machine = match last.clone() {
         None => Machine { mark: baton_net::entropy() as u16, before_join: BTreeSet::new() },
         Some(last) if last.serial != serial => Machine { before_join: restored, ..last.machine },
-        Some(last) => Machine { before_join: &last.machine.before_join & &restored, ..last.machine },
+        Some(last) => {
+            Machine { before_join: &last.machine.before_join & &restored, ..last.machine }
+        }
     };
     let saved = Saved { machine, serial };
     if let Some(mut slots) = slots.filter(|_| last.as_ref() != Some(&saved)) {

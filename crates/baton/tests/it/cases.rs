@@ -29,8 +29,8 @@ cases! {
     import_of_broken_pipe {}
     sparse_ova_imports_garbage {}
     cut_vhdx_is_imported {}
-    #[ignore = "a guest"] grown_guest_gets_errors_after_its_move { known_bug!("W934" fails with "writes got EIO"); }
-    #[ignore = "a guest"] paused_guest_misses_a_growth { known_bug!("W934" fails with "the guest still says"); }
+    #[ignore = "a guest"] grown_guest_gets_errors_after_its_move {}
+    #[ignore = "a guest"] paused_guest_misses_a_growth {}
     #[ignore = "needs OVMF"] uefi_large_file {}
     #[ignore = "it writes 300 MiB"] last_block_of_16t {}
     #[ignore = "slow"] lost_blocks_beyond_the_end { known_bug!("W936" fails with "every byte is good"); }

@@ -136,6 +136,27 @@ fn a_disk_takes_each_kind_of_request_on_each_queue_and_grows() {
     wait_until("the connection was closed", || vm.is_closed());
 }
 
+/// W934. QEMU tells its guest only of a size that differs from the last one that it has heard.
+#[test]
+fn a_guest_that_was_paused_through_a_growth_is_told_of_it_by_its_next_qemu() {
+    let cluster = TestCluster::start();
+    let socket = attach(&cluster, "db");
+    let mut source = Vm::boot(&socket);
+    source.write(0, 1);
+    source.device.stop(&source.guest).unwrap();
+    cluster.baton("volume grow db --size 300M").ok();
+    let mut arrived = Vm::resume(source.guest, &socket);
+    for size_bytes in [300 * MIB - 512, 300 * MIB] {
+        arrived.device.await_announcement().unwrap();
+        assert_eq!(arrived.device.size_bytes().unwrap(), size_bytes);
+    }
+
+    arrived.write(0, 2);
+    arrived.device.stop(&arrived.guest).unwrap();
+    let mut again = Vm::resume(arrived.guest, &socket);
+    assert_eq!(again.device.size_bytes().unwrap(), 300 * MIB);
+}
+
 /// W935. The read is in the ring at its start, so it also waits for all parts of the write.
 #[test]
 fn a_request_longer_than_the_agent_takes_is_carried_out_in_parts() {

@@ -31,7 +31,7 @@ use super::protocol::{Effect, Message, Role, Settings};
 use super::redial::Redial;
 use super::relay::Packet;
 use super::ring::{Next, Place, Ring};
-use super::{Fault, interrupt};
+use super::{Fault, interrupt, size_note};
 use crate::nbd::Errno;
 
 /// Each start of a ring has this many bits of cookies to itself.
@@ -142,6 +142,7 @@ impl Device {
             Effect::NewCall(index) => {
                 self.ring_mut(index).into_iter().for_each(Ring::interrupt_again)
             }
+            Effect::Disable(index) => self.note_size(index)?,
             Effect::Stop(index) => payload = Some(self.stop(index)?),
         }
         self.follow_settings()?;
@@ -262,6 +263,7 @@ impl Device {
     /// Hands back all that is not reported. QEMU reads the log once it has stopped every ring.
     fn stop(&mut self, index: usize) -> Result<Vec<u8>, Fault> {
         self.report()?;
+        self.note_size(index)?;
         let (place, has_flagged) = (self.settings.place(index), self.settings.has_flagged);
         let base = self.memory.access(|memory| {
             place.filter(|_| has_flagged).into_iter().for_each(|it| it.set_flagged(false, memory));
@@ -271,6 +273,17 @@ impl Device {
         kick.iter().for_each(|kick| self.unwatch(kick));
         self.memory.set_log(self.settings.log())?;
         Ok(reply)
+    }
+
+    /// For a ring that is about to run no more.
+    fn note_size(&self, index: usize) -> Result<(), Fault> {
+        let ring = self.rings.get(index).and_then(Option::as_ref);
+        let Some((ring, bytes)) = ring.zip(self.settings.guest_bytes()) else { return Ok(()) };
+        self.memory.access(|memory| {
+            if ring.is_intact(memory) {
+                size_note::write(ring.place(), bytes, memory);
+            }
+        })
     }
 
     fn follow_settings(&mut self) -> Result<(), Fault> {
@@ -287,6 +300,10 @@ impl Device {
         self.may_write()?;
         for (ring, place) in self.rings.iter_mut().zip(&wanted) {
             self.memory.access(|memory| {
+                let size_bytes = self.description.size_bytes;
+                if place.is_some_and(|it| size_note::take(it, size_bytes, memory)) {
+                    self.settings.note_guest_behind(size_bytes);
+                }
                 if let Some(place) = place.filter(|_| !self.owes_flags) {
                     place.set_flagged(is_logging, memory);
                 }

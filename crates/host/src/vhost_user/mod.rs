@@ -17,6 +17,7 @@ mod protocol;
 mod redial;
 mod relay;
 mod ring;
+mod size_note;
 
 use std::collections::BTreeMap;
 use std::io;

@@ -9,7 +9,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 
-use baton_core::agent::DiskKey;
+use baton_core::agent::{DiskKey, SECTOR_BYTES};
 use bytes::Buf;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,8 @@ const PROTOCOL: Protocol = Protocol::MQ
     .union(Protocol::CONFIG)
     .union(Protocol::INFLIGHT_SHMFD);
 const INFLIGHT_BYTES: u64 = 4096;
+/// A bit that no size has. The guest knows a smaller size than QEMU may, by its [note](super::size_note).
+const GUEST_BEHIND: u64 = 1;
 
 pub struct Header {
     request: u32,
@@ -92,7 +94,7 @@ pub struct Settings {
     regions: Vec<Region>,
     log: Option<Extent>,
     rings: Vec<RingSettings>,
-    /// The size that QEMU was last told on this connection.
+    /// The size that QEMU was last told on this connection, perhaps with [`GUEST_BEHIND`].
     told_bytes: u64,
     /// The rings' [flags](Place::is_flagged) are this connection's own, so its log has all that was written.
     pub has_flagged: bool,
@@ -110,6 +112,7 @@ pub enum Effect {
     /// The descriptor that this one has replaced, if any.
     NewKick(usize, Option<File>),
     NewCall(usize),
+    Disable(usize),
     /// It is answered with [`Settings::stop`].
     Stop(usize),
 }
@@ -201,7 +204,11 @@ impl Settings {
                 match request {
                     SET_VRING_NUM => ring.size = num.try_into().unwrap_or(0),
                     SET_VRING_BASE => ring.base = num as u16,
-                    SET_VRING_ENABLE => ring.is_enabled = num != 0,
+                    SET_VRING_ENABLE if num != 0 => ring.is_enabled = true,
+                    SET_VRING_ENABLE => {
+                        ring.is_enabled = false;
+                        return Ok(Effect::Disable(index as usize));
+                    }
                     _ => return Ok(Effect::Stop(index as usize)),
                 }
             }
@@ -225,10 +232,13 @@ impl Settings {
             SET_BACKEND_REQ_FD => drop(self.files.insert(Role::Channel, message.file()?)),
             GET_CONFIG => {
                 let asked: VhostUserConfig = message.read(0)?;
-                let config = block::config(size_bytes).into_iter().skip(asked.offset as usize);
+                // QEMU tells its guest only of a change. So it gets one, on the way to the true size.
+                let short = if self.is_guest_behind() { SECTOR_BYTES } else { 0 };
+                self.told_bytes = size_bytes - short;
+                self.announce(size_bytes);
+                let config = block::config(self.told_bytes).into_iter().skip(asked.offset as usize);
                 let reply =
                     asked.as_slice().iter().copied().chain(config).chain(std::iter::repeat(0));
-                self.told_bytes = size_bytes;
                 return Ok(Effect::Reply(reply.take(message.payload.len()).collect(), None));
             }
             GET_INFLIGHT_FD => {
@@ -329,7 +339,27 @@ impl Settings {
     /// QEMU asks for the size as it makes the device. On a later connection it asks only once the rings
     /// run, when [told to](Self::announce).
     pub fn has_told_size(&self) -> bool {
-        self.told_bytes != 0
+        self.told_bytes > GUEST_BEHIND
+    }
+
+    /// The guest knows less than this size. If QEMU does too, an announcement will tell both.
+    pub fn note_guest_behind(&mut self, size_bytes: u64) {
+        if self.told_bytes == size_bytes || !self.has_told_size() {
+            self.told_bytes |= GUEST_BEHIND;
+        }
+    }
+
+    fn is_guest_behind(&self) -> bool {
+        self.told_bytes & GUEST_BEHIND != 0
+    }
+
+    /// The guest knows at least this size, if that can be said.
+    pub fn guest_bytes(&self) -> Option<u64> {
+        if self.is_guest_behind() {
+            Some(0)
+        } else {
+            self.has_told_size().then_some(self.told_bytes)
+        }
     }
 
     /// Has QEMU ask for the size, if it may know another. It ignores that unless the rings run.

@@ -18,6 +18,7 @@ use vm_memory::{Bytes, GuestAddress};
 
 use super::block::{self, QUEUE_SIZE_MAX, Reply, Status, Task, Work};
 use super::memory::Access;
+use super::size_note::SPARE_FLAGS;
 use crate::nbd::Errno;
 
 /// How often a write is tried again while its volume lacks room.
@@ -44,7 +45,9 @@ impl Place {
     }
 
     pub fn set_flagged(&self, is_flagged: bool, memory: Access) {
-        let (flags, at) = (if is_flagged { IN_MIGRATION } else { 0 }, GuestAddress(self.used));
+        let at = GuestAddress(self.used);
+        let note = memory.guest.load(at, Ordering::SeqCst).map_or(0, u16::from_le) & SPARE_FLAGS;
+        let flags = if is_flagged { note | IN_MIGRATION } else { note };
         if memory.guest.store(flags.to_le(), at, Ordering::SeqCst).is_ok() {
             memory.mark(at, size_of_val(&flags) as u64);
         }
@@ -159,6 +162,16 @@ impl Ring {
 
     pub fn place(&self) -> Place {
         self.place
+    }
+
+    /// Whether its memory is surely still a ring. A guest that has booted another kernel by kexec resets
+    /// its disks only after it has put their memory to other uses.
+    pub fn is_intact(&self, memory: Access) -> bool {
+        let (used, taken) = (self.queue.next_used(), self.queue.next_avail());
+        let added = self.place.position(memory).map(|it| it.wrapping_sub(taken));
+        used != 0
+            && self.place.base(memory) == Some(used)
+            && added.is_some_and(|it| it <= self.place.size)
     }
 
     pub fn kick(&mut self) {

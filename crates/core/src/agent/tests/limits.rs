@@ -24,6 +24,25 @@ fn a_volume_that_has_grown_takes_writes_past_its_old_end() {
     assert!(story.is_acknowledged(write));
 }
 
+/// W934.
+#[test]
+fn a_vhost_user_guest_is_refused_only_what_lies_past_the_targets_size() {
+    let mut story = Story::owner(1);
+    story.export.volumes[0].vhost_user.0 = Some(VhostUserDisk { slot: 0, serial: "a".into() });
+    story.restart();
+    story.commit(1, &Record::Grow { blocks: SIZE_BLOCKS + 2, overhang: Default::default() });
+    let end = SIZE_BLOCKS * 4 * KIB;
+    let within = story.write(1, end - 4 * KIB, 8 * KIB, 1);
+    let later = story.write(1, end - 4 * KIB, 4 * KIB, 2);
+    let across = story.write(1, end, 12 * KIB, 3);
+    story.hand_over();
+    story.serve_all();
+    assert!(story.is_acknowledged(within) && story.is_acknowledged(later));
+    assert_eq!(story.result(across), Some(Err(IoError::Invalid)));
+    let firsts = [end - 4 * KIB, end, end + 4 * KIB].map(|at| story.read(1, at, 512)[0]);
+    assert_eq!(firsts, [2, 1, 0]);
+}
+
 #[test]
 fn a_disk_can_be_taken_away_and_the_lead_only_once_all_are_claimed() {
     let mut story = Story::owner(3);

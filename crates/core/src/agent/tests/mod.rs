@@ -317,6 +317,9 @@ impl Story {
                     blocks.range().map(|block| &volume.blocks.get(&block).unwrap_or(&zeros)[..]);
                 Answer::Data(Payload::new(data.collect::<Vec<_>>().concat().into()))
             }
+            Op::Allocation { blocks, .. } if blocks.range().end > volume.state.size_blocks => {
+                Answer::Refused(Refusal::Invalid)
+            }
             Op::Allocation { blocks, .. } => {
                 let written = volume.blocks.range(blocks.range()).map(|(&block, _)| block as u32);
                 Answer::Allocated(written.map(|first| Blocks { first, count: 1 }).collect())
