@@ -1672,3 +1672,8 @@ These took a crash of the agent as the way to close a guest's connection, which 
 | Test | What it does now | Review |
 | --- | --- | --- |
 | `snapshots_hold_through_deletions…` | It rests before it asks what a snapshot holds ([H1220](bugs/H1220-a-test-races-with-promotions.md)). Its cases and bounds are the same. | Not yet reviewed. |
+## Read-only pods, and ended links
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `guest/kubelet.sh`, and W930's two cases | They published a block device read-only beside a writable one, which was [W930](bugs/W930-a-read-only-pod-reads-stale-data.md). The script now asserts a refusal in each order, and still that a read-only device reads and can't be written. The cases pass on a refusal that names the cause, and otherwise judge each read as before. | Not yet reviewed. |

@@ -3,7 +3,7 @@
 import os
 import time
 
-from .machine import run
+from .machine import run, wait_until
 from .scene import Pod, Scene
 
 CONTROL = os.environ.get("MODE") == "control"
@@ -47,7 +47,10 @@ class ReadOnly(Scene):
             )
 
         save("first")
-        reader = Reader(self, "reader", "h1", "a", not CONTROL).running()
+        reader = Reader(self, "reader", "h1", "a", not CONTROL)
+        wait_until("it ran, or was told why not", lambda: reader.phase() == "Running" or "stale" in reader.told())
+        if reader.phase() != "Running":
+            return self.assertFalse(CONTROL)
         self.assertEqual(reader.sees(), "first")
         stale = []
         for word, pause in [("second", 0), ("third", 5), ("fourth", 15)]:

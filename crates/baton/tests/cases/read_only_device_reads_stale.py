@@ -41,10 +41,15 @@ for pod, is_read_only in [("writer", 0), ("reader", int(not CONTROL))]:
         + entry(8, "csi.storage.k8s.io/pod.uid", pod)
     )
     framed = base64.b64encode(bytes(1) + len(call).to_bytes(4, "big") + call).decode()
-    machine.ok(f"""mkdir /var/lib/kubelet/pods/{pod}; echo {framed} | base64 -d >/call
+    said = machine.ok(f"""mkdir /var/lib/kubelet/pods/{pod}; echo {framed} | base64 -d >/call
         curl -s --http2-prior-knowledge --unix-socket /csi.sock -H 'content-type: application/grpc' \
             --data-binary @/call -D - -o /dev/null \
-            http://localhost/csi.v1.Node/NodePublishVolume | grep 'grpc-status: 0' && /usr/bin/losetup --find /{pod}""")
+            http://localhost/csi.v1.Node/NodePublishVolume""")
+    if is_read_only and "grpc-status: 9" in said and "stale" in said:
+        print("the read-only pod is refused, and told why")
+        raise SystemExit
+    assert "grpc-status: 0" in said, said
+    machine.ok(f"/usr/bin/losetup --find /{pod}")
 stale = []
 for word in ["first", "second", "third"]:
     machine.ok(f"yes {word} | dd of=/writer bs=4k count=1 iflag=fullblock oflag=direct conv=notrunc,fsync; sleep 2")

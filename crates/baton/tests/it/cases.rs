@@ -23,8 +23,8 @@ macro_rules! cases {
 cases! {
     #[ignore = "a guest"] dead_writer_resent_late {}
     new_disk_takes_a_used_slot {}
-    #[ignore = "needs Kubernetes"] read_only_pod_reads_stale { known_bug!("W930" fails with "the read-only pod read"); }
-    #[ignore = "a guest"] read_only_device_reads_stale { known_bug!("W930" fails with "the read-only pod read"); }
+    #[ignore = "needs Kubernetes"] read_only_pod_reads_stale {}
+    #[ignore = "a guest"] read_only_device_reads_stale {}
     #[ignore = "needs Kubernetes"] salvage_then_migration { known_bug!("W931" fails with "the target lacks a write"); }
     import_of_broken_pipe {}
     sparse_ova_imports_garbage {}

@@ -7,6 +7,7 @@ mod device;
 mod file_system;
 mod mounts;
 mod pins;
+mod sharing;
 
 use std::convert::Infallible;
 use std::os::unix::fs::symlink;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
+use parking_lot::Mutex;
 use prost::Message;
 use prost::bytes::Bytes;
 use tokio::task::spawn_blocking;
@@ -51,6 +53,8 @@ pub struct Node {
     config: NodeConfig,
     pins: Pins,
     busy: Busy,
+    /// Held from the check of a block device's other pods until it is mounted.
+    publishing: Mutex<()>,
 }
 
 impl Service for Node {
@@ -65,7 +69,7 @@ impl Service for Node {
 impl Node {
     pub fn new(config: NodeConfig) -> Arc<Self> {
         let pins = Pins::new(config.state.join("pins"), config.kubelet.join("pods"));
-        Arc::new(Self { config, pins, busy: Busy::default() })
+        Arc::new(Self { config, pins, busy: Busy::default(), publishing: Mutex::default() })
     }
 
     pub async fn release_pins(self: Arc<Self>) -> Infallible {
@@ -141,6 +145,14 @@ impl Node {
                 return Err(Status::invalid_argument("only a pod can have a read-only device"));
             }
         };
+        let others = match request.readonly {
+            true => vec![device.path().to_owned()],
+            false => self.pins.over(&device)?,
+        };
+        let _publishing = self.publishing.lock();
+        if mounts::device_at(target)?.is_none() {
+            sharing::check_unpublished(volume, &others)?;
+        }
         mounts::bind(source, target, false).map(|()| Empty {})
     }
 

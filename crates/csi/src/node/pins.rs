@@ -51,6 +51,15 @@ impl Pins {
         run(Command::new("losetup").args(options).arg(&node)).map(PathBuf::from)
     }
 
+    /// The paths of all pods' loop devices over it.
+    pub fn over(&self, device: &Device) -> Result<Vec<PathBuf>, Status> {
+        let mut all = Vec::new();
+        for pod in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
+            all.extend(loops_over(&pod.path().join(device.name()))?);
+        }
+        Ok(all)
+    }
+
     pub fn release_unused(&self) -> Result<(), Status> {
         let Ok(all) = fs::read_dir(&self.folder) else { return Ok(()) };
         let is_gone =

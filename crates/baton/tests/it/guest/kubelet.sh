@@ -147,12 +147,19 @@ link=$(link_in "$(attach b h1)")
 for_launcher() { echo "{\"device\":\"$link\",\"launcher\":\"$1\"}"; }
 answers 14 NodePublishVolume "$(publish b '' one "$block" 0)"
 ok NodePublishVolume "$(publish b "$(for_launcher vm)" one "$block" 0)"
-ok NodePublishVolume "$(publish b "$(for_launcher vm)" two "$block" 1)"
 answers 9 NodePublishVolume "$(publish b "$(for_launcher other)" other "$block" 0)"
 [ "$(readlink /cluster/h1/sockets/launchers/g*)" = vm ]
 put /kubelet/one-b 1
+
+echo "A read-only device is never published beside a writable one, in either order (W930)"
+answers 9 NodePublishVolume "$(publish b "$(for_launcher vm)" two "$block" 1)"
+ok NodeUnpublishVolume "$(at b one)"
+for _ in 1 2; do ok NodePublishVolume "$(publish b "$(for_launcher vm)" two "$block" 1)"; done
 has /kubelet/two-b 1
 refuse put /kubelet/two-b 2
+answers 9 NodePublishVolume "$(publish b "$(for_launcher vm)" one "$block" 0)"
+ok NodeUnpublishVolume "$(at b two)"
+for pod in one two; do ok NodePublishVolume "$(publish b "$(for_launcher vm)" $pod "$block" 0)"; done
 ok NodeGetVolumeStats "$(at b one)"; has_answered "$(number 2 $((64 << 20)))"
 
 echo "A device serves while the plug-in is dead, and keeps its number until its launcher has gone"
