@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -14,14 +14,16 @@ A KubeVirt VM's volume was salvaged. The lost nodes returned, and the VM ran on 
 
 ## Cause
 
-The attacher goes by the volume's name, which a salvage gives to the new volume (`csi/src/attacher/plan.rs`).
+The attacher went by the volume's name, which a salvage gives to the new volume. So it connected that to the running launcher, and the next migration took it along.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+The planner's rule 7 (`csi/src/attacher/plan.rs`). A launcher has lost a volume if it has a connection to one that has given up the disk's name. It has also if its pod has been granted the disk and it has no such connection, as after a salvage during a migration. Nothing is then connected for its VM until that launcher has ended, and an event says to restart the VM.
 
-A VM's launcher keeps the volume ids that it began with.
+## What it cost
 
-## Test
+Such a VM can't be migrated until it is restarted. A launcher whose connection an operator has deleted gets no other.
 
-The case [`salvage_then_migration`](../../crates/baton/tests/cases/salvage_then_migration.sh) is expected to fail.
+## Tests
+
+The case [`salvage_then_migration`](../../crates/baton/tests/cases/salvage_then_migration.sh), and `a_vm_whose_disk_was_salvaged_is_connected_nowhere_until_it_restarts`.

@@ -25,7 +25,7 @@ cases! {
     new_disk_takes_a_used_slot {}
     #[ignore = "needs Kubernetes"] read_only_pod_reads_stale {}
     #[ignore = "a guest"] read_only_device_reads_stale {}
-    #[ignore = "needs Kubernetes"] salvage_then_migration { known_bug!("W931" fails with "the target lacks a write"); }
+    #[ignore = "needs Kubernetes"] salvage_then_migration {}
     import_of_broken_pipe {}
     sparse_ova_imports_garbage {}
     cut_vhdx_is_imported {}

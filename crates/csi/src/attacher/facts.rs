@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use baton_proto::{VolumeId, is_renaming};
+
 use crate::grant::Grants;
 
 /// What Kubernetes says of some of its nodes.
@@ -179,6 +181,15 @@ impl Connection {
     /// A launcher's connections are named `LAUNCHER.REQUEST`, by their UIDs, and all others `REQUEST`.
     pub fn name_for(launcher: Option<&Pod>, request: &Request) -> String {
         launcher.map_or(request.uid.clone(), |it| format!("{}.{}", it.uid, request.uid))
+    }
+
+    /// Whether its volume has lost this name to a salvage.
+    pub fn has_given_up(&self, name: &str) -> bool {
+        let id =
+            self.volume.trim_end_matches('_').rsplit_once(".v").and_then(|it| it.1.parse().ok());
+        self.volume.len() >= name.len()
+            && self.volume != name
+            && id.is_some_and(|id| is_renaming(VolumeId(id), [name, &self.volume]))
     }
 
     /// The UID of the launcher that it was made for.

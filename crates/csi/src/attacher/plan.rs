@@ -15,6 +15,8 @@
 //!    KubeVirt holds the guest to be. Otherwise that guest is stale, and must not bring its memory back to them.
 //! 6. A migration is aborted when its destination has failed, or is overdue to die. A process with a
 //!    held write can't die.
+//! 7. A salvage gives a disk's name to a copy that may lack writes. No running guest may come to use that.
+//!    So until a launcher that has had the old volume ends, nothing is connected for its VM.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -121,11 +123,15 @@ impl Planner {
         let takes = if self.errs(Mistake::StopsAtRefusal) { 1 } else { ending.len() };
         steps.extend(ending.iter().take(takes).map(|&it| Step::Disconnect(it.clone())));
         let is_changing = !steps.is_empty();
+        let is_salvaged = ours.iter().any(|it| has_lost_volume(it, attachment));
         for used in &ours {
             steps.extend(match attachment.connections.iter().find(|it| self.serves(it, used)) {
                 Some(connection) if ending.contains(&connection) => None,
                 Some(connection) => grant(used, connection),
                 None if is_changing && !self.errs(Mistake::ConnectsBesideOthers) => None,
+                None if is_salvaged => {
+                    Some(Step::Explain { pods: uids(&used.pods), reason: SALVAGED })
+                }
                 None => Some(self.connect(used, attachment, facts)),
             });
         }
@@ -183,7 +189,8 @@ impl Planner {
             facts.vm_of(launcher).is_some_and(|vm| !vm.claims.contains(&disk.claim))
                 && !pods().any(|it| it.has(disk))
         };
-        let mut disks = facts.disks_of(volume).peekable();
+        let is_its = |it: &&Disk| it.volume == *volume || connection.has_given_up(&it.volume);
+        let mut disks = facts.disks.values().map(|it| &**it).filter(is_its).peekable();
         (is_unrequested || has_successor) && disks.peek().is_some() && disks.all(is_unplugged)
     }
 
@@ -235,6 +242,17 @@ impl Planner {
 const LOST: &str = "This launcher has lost its VM's disks, or its migration has been given up.";
 const UNSETTLED: &str = "The VM's last migration has yet to end, or has left its disks on another node \
                          than its guest. If this lasts, restart the VM, which loses no acknowledged write.";
+const SALVAGED: &str = "A disk of this VM has been salvaged or detached under its guest, which must not go on with \
+                        other data. Restart the VM.";
+
+/// Rule 7. A salvage renames a connection's volume, or during a migration ends the connection.
+fn has_lost_volume(used: &Use, attachment: &Attachment) -> bool {
+    let Some(launcher) = used.launcher else { return false };
+    let own = || attachment.connections.iter().filter(|it| it.launcher() == Some(&launcher.uid));
+    let is_granted = used.pods.iter().any(|it| used.request.grants.contains_key(&it.uid));
+    own().any(|it| it.has_given_up(&used.disk.volume))
+        || is_granted && own().all(|it| it.volume != used.disk.volume)
+}
 
 fn uses(facts: &Facts) -> Vec<Use<'_>> {
     let requests: BTreeMap<_, _> = facts
@@ -306,4 +324,81 @@ fn is_given_up(launcher: &Pod, facts: &Facts) -> bool {
 
 fn uids(pods: &[&Pod]) -> Vec<String> {
     pods.iter().map(|it| it.uid.clone()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::attacher::facts::Vm;
+    use crate::grant::Grant;
+
+    /// A VM with the disks `a` and `b` runs on node A, and has a target on node B.
+    fn migrating() -> (Facts, Attachment) {
+        let claims = ["a", "b"].map(String::from);
+        let mut facts = Facts { are_confirmed: true, ..Facts::default() };
+        let mut attachment = Attachment { host: "A".into(), ..Attachment::default() };
+        let (uid, node) = ("vm".to_owned(), Some("A".into()));
+        let vm = Vm { uid, node, claims: claims.clone().into(), failed_target: None };
+        facts.vms.insert("vm".into(), Arc::new(vm));
+        for node in ["A", "B"].map(String::from) {
+            let pod = Pod {
+                uid: node.clone(),
+                namespace: "n".into(),
+                name: node.clone(),
+                node: node.clone(),
+                role: Role::Launcher { vm: "vm".into(), vm_name: "vm".into() },
+                claims: claims.to_vec(),
+                has_ended: false,
+                killed_at: None,
+            };
+            for (id, claim) in (1..).zip(&claims) {
+                let [uid, name, volume, claim, disk] = [(); 5].map(|()| claim.clone());
+                let (namespace, mode) = ("n".into(), Mode::SharedBlock);
+                let whole = Disk { uid, name, volume, namespace, claim, mode };
+                facts.disks.insert(disk.clone(), Arc::new(whole));
+                let [uid, name, version] = [(); 3].map(|()| format!("{disk}{node}"));
+                let (node, grants) = (node.clone(), BTreeMap::new());
+                let mut request =
+                    Request { uid, name, version, node, disk, is_going: false, grants };
+                if pod.node == "A" {
+                    let grant = Grant { device: String::new(), connection: id, launcher: None };
+                    request.grants.insert(pod.uid.clone(), grant);
+                    let name = Connection::name_for(Some(&pod), &request);
+                    let (volume, host) = (request.disk.clone(), pod.node.clone());
+                    attachment.connections.push(Connection {
+                        name,
+                        id,
+                        volume,
+                        host,
+                        is_closed: false,
+                    });
+                }
+                facts.requests.push(Arc::new(request));
+            }
+            facts.pods.push(Arc::new(pod));
+        }
+        (facts, attachment)
+    }
+
+    /// W931.
+    #[test]
+    fn a_vm_whose_disk_was_salvaged_is_connected_nowhere_until_it_restarts() {
+        let (mut facts, whole) = migrating();
+        let connects = |attachment: &Attachment, facts: &Facts| {
+            let steps = Planner::new("c").plan("k8s.c.n.vm", attachment, facts);
+            steps.iter().filter(|it| matches!(it, Step::Connect { .. })).count()
+        };
+        assert_eq!(connects(&whole, &facts), 2);
+        let (mut renamed, mut dropped, mut both) = (whole.clone(), whole.clone(), whole);
+        renamed.connections[0].volume = "a.v7".into();
+        dropped.connections.remove(0);
+        both.connections.push(renamed.connections[0].clone());
+        for salvaged in [renamed, dropped, both] {
+            assert_eq!(connects(&salvaged, &facts), 0, "{salvaged:?}");
+        }
+        facts.pods.remove(0);
+        assert_eq!(connects(&Attachment::default(), &facts), 2);
+    }
 }
