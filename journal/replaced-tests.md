@@ -1677,3 +1677,4 @@ These took a crash of the agent as the way to close a guest's connection, which 
 | Test | What it does now | Review |
 | --- | --- | --- |
 | `guest/kubelet.sh`, and W930's two cases | They published a block device read-only beside a writable one, which was [W930](bugs/W930-a-read-only-pod-reads-stale-data.md). The script now asserts a refusal in each order, and still that a read-only device reads and can't be written. The cases pass on a refusal that names the cause, and otherwise judge each read as before. | Not yet reviewed. |
+| `guest/hypervisor.sh`, `kubelet.sh` and `mapping.sh` | They asserted that an ended link's name is free, which was [W1121](bugs/W1121-a-reimage-writes-to-a-plain-file.md). At the same places they now assert that it leads nowhere. | Not yet reviewed. |

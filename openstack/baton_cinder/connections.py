@@ -10,8 +10,9 @@ The records of an earlier driver share their host's connection, so each is given
 """
 
 import contextlib
+import threading
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from cinder import context, exception, objects
@@ -38,9 +39,25 @@ class Connections:
     def __init__(self, client, wants_devices):
         self._client = client
         self._wants_devices = wants_devices
+        # By volume, the thread that writes an image to it.
+        self._writers: dict[str, int] = {}
+
+    @contextlib.contextmanager
+    def writing(self, volume: "objects.Volume") -> Iterator[None]:
+        """Cinder lets a server attach a volume meanwhile, and its records then show nothing of the image."""
+        self._writers[volume.name] = threading.get_ident()
+        try:
+            yield
+        finally:
+            self._writers.pop(volume.name, None)
+
+    def _is_written_by_another(self, volume_name: str) -> bool:
+        return self._writers.get(volume_name) not in (None, threading.get_ident())
 
     def connect(self, volume: "objects.Volume", connector: Json) -> Json:
         """Returns the volume's `export` on the host, and its `device`."""
+        if self._is_written_by_another(volume.name):
+            raise BatonError("attached", f"Cinder is still writing an image to {volume.name}")
         host, records = connector["host"], _records_of_users(volume)
         ours = [it for it in records if _is_reserved(it) or _host(it) == host]
         if records and not ours:
@@ -196,6 +213,8 @@ class Connections:
         return vm, [it for it in vm["connections"] if it["volume"] == volume.name] if vm else []
 
     def _delete_leftover(self, connection: Json, for_host: str | None) -> None:
+        if self._is_written_by_another(connection["volume"]):
+            return
         if _is_on_loan(connection) and for_host != connection["host"]:
             if for_host:
                 raise _still_read(connection)

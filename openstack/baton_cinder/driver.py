@@ -1,6 +1,7 @@
 """Cinder's calls, each as one or a few of Baton's. Volumes and snapshots keep Cinder's names."""
 
 import time
+from typing import Any
 
 from cinder import exception, interface, objects
 from cinder.volume import configuration, driver, volume_utils
@@ -176,6 +177,11 @@ class BatonDriver(driver.VolumeDriver):
     def snapshot_revert_use_temp_snapshot(self):
         """A revert is one record in the volume's log, and so can't stop half-way."""
         return False
+
+    def _copy_image_data_to_volume(self, context: Any, volume: "objects.Volume", *args: Any, **kwargs: Any) -> None:
+        """Each of Cinder's ways to write an image comes here, encrypted or not."""
+        with self._connections.writing(volume):
+            super()._copy_image_data_to_volume(context, volume, *args, **kwargs)
 
     def validate_connector(self, connector):
         if not connector.get("host"):

@@ -3,8 +3,10 @@
 import json
 import threading
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from types import SimpleNamespace
+from unittest import mock
 
 from cinder import objects
 from cinder.volume import configuration
@@ -72,3 +74,16 @@ class Answers(unittest.TestCase):
         answers = [(200, {"waiting_for_reports": not up, "nodes": [{**node, "up": up}]}) for up in (False, True)]
         stats = self.driver(answers, patience_s=600).get_volume_stats(refresh=True)
         self.assertEqual(stats["free_capacity_gb"], 1)
+
+    def test_no_server_is_connected_while_an_image_is_written(self) -> None:
+        """W1121"""
+        driver = self.driver([(200, {"id": 1, "size_bytes": GIB})], patience_s=0)
+        volume = SimpleNamespace(name="v", size=1)
+
+        def attach_meanwhile(*_args: object, **_kwargs: object) -> None:
+            with ThreadPoolExecutor() as nova:
+                nova.submit(driver.initialize_connection, volume, {"host": "h1"}).result()
+
+        with mock.patch("cinder.volume.driver.BaseVD._copy_image_data_to_volume", attach_meanwhile):
+            with self.assertRaisesRegex(BatonError, "still writing"):
+                driver.copy_image_to_volume(None, volume, None, "image")

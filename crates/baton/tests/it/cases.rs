@@ -97,7 +97,7 @@ cases! {
     #[ignore = "slow"] status_misses_a_blocked_log { known_bug!("W1148" fails with "no change is taken"); }
     #[ignore = "it sets up five machines"] log_filter_drops_audit_lines { known_bug!("W1148" fails with "with no audit line"); }
     #[ignore = "slow"] enospc_beside_a_rebuild { known_bug!("W1107" fails with "with two nodes under half full"); }
-    #[ignore = "a guest"] ended_link_becomes_a_file { known_bug!("W1121" fails with "gone to a plain file"); }
+    #[ignore = "a guest"] ended_link_becomes_a_file {}
     #[ignore = "a guest"] device_inherits_settings { known_bug!("W1123" fails with "belongs to user"); }
     #[ignore = "slow"] refusals_block_other_queues { known_bug!("T1102" fails with "in a queue of its own"); }
     #[ignore = "slow"] parked_writes_block_reads { known_bug!("T1105" fails with "in a queue of its own"); }

@@ -265,7 +265,7 @@ impl<Caller: Send + 'static> Keeper<Caller> {
         let ended = |disk: &Disk| Some((disk.clone(), devices.remove(&self.link(disk))?));
         let ended = Vec::from_iter(self.ended.iter().filter_map(ended));
         // First, since a stale link could lead to the device that is connected next.
-        links::remove_all_but(&self.sockets.links(), &devices, &self.retired)?;
+        links::end_all_but(&self.sockets.links(), &devices, &self.retired)?;
         let is_left = |(disk, index): &(Disk, Index)| {
             let result = self.kernel().disconnect(*index);
             result.inspect_err(|error| warn!(?disk, %error, "can't remove a device")).is_err()
@@ -304,7 +304,7 @@ impl<Caller: Send + 'static> Keeper<Caller> {
                 kernel::devices()?.remove(&link).ok_or(io::ErrorKind::NotFound)?
             }
         };
-        if !link.is_symlink() {
+        if !links::is_made(&link) {
             index.resend_promptly()?;
             links::make(&link, index)?;
         }

@@ -101,7 +101,8 @@ has "$there" 4
 has "$(connect b h2)" 3
 
 echo "A device that is over loses its link, and its number is not reused while it is open"
-wait_until test ! -L "$a" -a ! -L "$b"
+wait_until have_ended "$a" "$b"
+refuse dd if=/records of="$a" bs=512 count=1 status=none
 baton volume create c --size 64M --dir /cluster
 [ "$(readlink "$(connect c h2)")" != "$before" ]
 refuse dd bs=512 count=1 status=none <&3
@@ -111,7 +112,7 @@ echo "A disk that is unplugged takes its device along, and no other"
 c=$(connect c h2)
 baton attachment disconnect c on-h2 --dir /cluster
 wait_until are_devices 2
-[ ! -L "$c" ]
+have_ended "$c"
 has "$there" 5
 
 echo "A detach saves what the kernel has buffered, though another program keeps the device open"
@@ -145,7 +146,7 @@ wait_until has "/cluster/rebooted/devices/${there##*/}" 5
 echo "Detaching removes those"
 baton attachment delete vm --dir /cluster
 wait_until are_devices 2
-[ -z "$(ls /cluster/rebooted/devices)" ]
+have_ended /cluster/rebooted/devices/*
 
 echo "Devices that ended while their agent was away fail, though it has lost its folder"
 a=$(connect a h2) c=$(connect c h2)
@@ -157,7 +158,7 @@ rm /cluster/h2/exports.*
 start h2
 wait_until are_devices 2
 wait $fenced
-[ -z "$(ls /cluster/rebooted/devices)" ]
+have_ended /cluster/rebooted/devices/*
 
 echo "A dead guest's held write ends with it, though most of that waits in the kernel (L235)"
 connect_held() { baton attachment connect vm b "on-$1" --host "$1" --device --dir /cluster; }
@@ -205,5 +206,5 @@ wait_until grep -q "can't serve a device" /cluster/logs/h1.log
 refuse sh -c 'dmesg | grep "cannot reconfigure"'
 exec 3<&-
 wait_until has "$back" 6
-[ "$(ls "${back%/*}")" = "${back##*/}" ]
+for other in "${back%/*}"/*; do [ "$other" = "$back" ] || have_ended "$other"; done
 pass

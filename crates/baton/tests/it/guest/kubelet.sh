@@ -114,6 +114,7 @@ grep -q more /kubelet/one-d/more
 
 echo "A volume that is not blank is never formatted, and nor is one that can't be read"
 grant=$(attach b h1)
+b=$(link_in "$grant")
 put "$(link_in "$grant")" 7
 answers 13 NodeStageVolume "$(stage b "$grant")"
 has "$(link_in "$grant")" 7
@@ -121,14 +122,14 @@ grant=$(attach c h1)
 exec 3<"$(link_in "$grant")"
 device=$(readlink "$(link_in "$grant")")
 detach c
-wait_until test ! -L "$(link_in "$grant")"
+wait_until have_ended "$(link_in "$grant")"
 kill -STOP "$(agent h1)"
-ln -s "$device" "$(link_in "$grant")"
+ln -sf "$device" "$(link_in "$grant")"
 refuse ok NodeStageVolume "$(stage c "$grant")"
 [ "$(grep -c formatting /cluster/logs/node.log)" = 1 ]
 
 echo "A link that leads to another volume's device is refused"
-ln -sf "$(readlink /cluster/h1/sockets/devices/*.b)" "$(link_in "$grant")"
+ln -sf "$(readlink "$b")" "$(link_in "$grant")"
 answers 14 NodePublishVolume "$(publish c "$grant" one "$block" 0)"
 kill -CONT "$(agent h1)"
 exec 3<&-
@@ -171,7 +172,7 @@ device=$(readlink "$link")
 for pod in one two; do ok NodeUnpublishVolume "$(at b $pod)"; rmdir /kubelet/pods/$pod; done
 has "$link" 3
 detach b
-wait_until test ! -L "$link"
+wait_until have_ended "$link"
 [ "$(number_of a)" != "$device" ]
 backend=/sys/block/${device#/dev/}/backend
 [ -e "$backend" ]

@@ -30,6 +30,7 @@ start() {
     LIBVIRT_DEFAULT_URI="qemu:///system?socket=/tmp/$1.libvirt" \
         baton host run --config "$(config "$1")" >>"/cluster/logs/$1.log" 2>&1 3<&- &
 }
+have_ended() { for it; do [ "$(readlink "$it")" = /proc/baton-device-has-ended ] || return; done; }
 # put DEVICE N, has DEVICE N: record N is 64 KiB, in a place of its own, and bypasses the page cache.
 record() { dd if=/records bs=64k skip="$1" count=1 status=none; }
 put() { dd if=/records of="$1" bs=64k skip="$2" seek="$2" count=1 oflag=direct conv=notrunc status=none; }

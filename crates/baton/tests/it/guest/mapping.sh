@@ -48,5 +48,5 @@ echo "A link to a mapping ends with its export"
 dmsetup create "$name" --table "0 8192 linear $device 2048"
 ln -sf "/dev/mapper/$name" "$a"
 baton attachment disconnect a it --dir /cluster --retry-for 120
-wait_until test ! -L "$a"
+wait_until have_ended "$a"
 pass
