@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -14,14 +14,16 @@ An independent tester.
 
 ## Cause
 
-`/dev/nbdN` and its flags outlive a disconnect, and the agent resets only `io_timeout` (`host/src/devices/mod.rs`). Cinder's backup and restore `chown` the device, so a killed one would leave that behind.
+`/dev/nbdN` and its settings outlive a disconnect, and the kernel gave the agent any device that was free.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+The agent names an index that has no device, so the kernel makes a new one, and connects it with `NBD_CFLAG_DESTROY_ON_DISCONNECT` (`host/src/devices/kernel.rs`). Resetting the flag and the owner was not chosen: it would miss labels, ACLs and the queue's settings, and would undo the machine's udev rules.
 
-Connect with `NBD_CFLAG_DESTROY_ON_DISCONNECT`, or reset the flag, owner and mode before the link is made.
+## What it cost
 
-## Test
+The devices that `modprobe nbd` makes are left to other programs, so Baton's begin at `/dev/nbd16` by default. A container that is to use them must have the machine's `/dev`, as it had to beyond 16 devices.
 
-The case [`device_inherits_settings`](../../crates/baton/tests/cases/device_inherits_settings.py) is expected to fail.
+## Tests
+
+The case [`device_inherits_settings`](../../crates/baton/tests/cases/device_inherits_settings.py), and a step of `guest/hypervisor.sh`.

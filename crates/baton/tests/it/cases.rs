@@ -98,7 +98,7 @@ cases! {
     #[ignore = "it sets up five machines"] log_filter_drops_audit_lines { known_bug!("W1148" fails with "with no audit line"); }
     #[ignore = "slow"] enospc_beside_a_rebuild { known_bug!("W1107" fails with "with two nodes under half full"); }
     #[ignore = "a guest"] ended_link_becomes_a_file {}
-    #[ignore = "a guest"] device_inherits_settings { known_bug!("W1123" fails with "belongs to user"); }
+    #[ignore = "a guest"] device_inherits_settings {}
     #[ignore = "slow"] refusals_block_other_queues { known_bug!("T1102" fails with "in a queue of its own"); }
     #[ignore = "slow"] parked_writes_block_reads { known_bug!("T1105" fails with "in a queue of its own"); }
     #[ignore = "slow"] parked_zeroing_blocks_others { known_bug!("T1106" fails with "overlaps nothing"); }

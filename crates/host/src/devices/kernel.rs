@@ -27,6 +27,7 @@ const ATTR_SIZE_BYTES: u16 = 2;
 const ATTR_BLOCK_SIZE_BYTES: u16 = 3;
 const ATTR_TIMEOUT: u16 = 4;
 const ATTR_SERVER_FLAGS: u16 = 5;
+const ATTR_CLIENT_FLAGS: u16 = 6;
 const ATTR_SOCKETS: u16 = 7;
 const ATTR_DEAD_CONN_TIMEOUT: u16 = 8;
 const ATTR_BACKEND_IDENTIFIER: u16 = 10;
@@ -35,6 +36,9 @@ const SOCK_FD: u16 = 1;
 
 /// HAS_FLAGS, SEND_TRIM and SEND_WRITE_ZEROES. Every write is durable, so there is no cache to flush.
 const SERVER_FLAGS: u64 = 1 << 0 | 1 << 5 | 1 << 6;
+const DESTROY_ON_DISCONNECT: u64 = 1 << 0;
+/// An index that seems unused may be a device's that the kernel is still removing, or another agent's by now.
+const INDEXES_TRIED: usize = 4;
 /// How long a device holds I/O while it has no connection. It stands for "for ever".
 const DEAD_CONNECTION_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 /// How often the kernel looks whether a request's connection has been replaced, and resends it if
@@ -131,7 +135,8 @@ impl Kernel {
         Ok(Self { router, family })
     }
 
-    /// Gives a connection that is past its handshake to a device that is free.
+    /// Gives a connection that is past its handshake to a new device, which the kernel removes after its end.
+    /// A device that was used before would keep its owner, its read-only flag and its queue's settings.
     pub fn connect(&self, backend: &Path, socket: &UnixStream, size_bytes: u64) -> io::Result<()> {
         let settings = [
             identifier(backend),
@@ -142,8 +147,18 @@ impl Kernel {
             // With any other timeout, a request that the agent holds would cost the connection.
             attribute(ATTR_TIMEOUT, &0_u64.to_ne_bytes()),
             attribute(ATTR_DEAD_CONN_TIMEOUT, &DEAD_CONNECTION_TIMEOUT.as_secs().to_ne_bytes()),
+            attribute(ATTR_CLIENT_FLAGS, &DESTROY_ON_DISCONNECT.to_ne_bytes()),
         ];
-        self.command(CMD_CONNECT, settings.into_iter())
+        let unused = (0_u32..).filter(|it| !Path::new(&format!("/sys/block/nbd{it}")).exists());
+        let mut result = Ok(());
+        for index in unused.take(INDEXES_TRIED) {
+            let index = attribute(ATTR_INDEX, &index.to_ne_bytes());
+            result = self.command(CMD_CONNECT, settings.iter().cloned().chain([index]));
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
     }
 
     /// The kernel takes the connection only if it has lost its own, and does not say whether it did.

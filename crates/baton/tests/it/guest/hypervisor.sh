@@ -115,6 +115,18 @@ wait_until are_devices 2
 have_ended "$c"
 has "$there" 5
 
+echo "A device has none of the settings of the last one with its number (W1123)"
+c=$(connect c h2)
+blockdev --setro "$c"
+chown 1000 "$(readlink "$c")"
+baton attachment disconnect c on-h2 --dir /cluster
+wait_until are_devices 2
+c=$(connect c h2)
+put "$c" 1
+[ "$(stat -L -c %u "$c")" = 0 ]
+baton attachment disconnect c on-h2 --dir /cluster
+wait_until are_devices 2
+
 echo "A detach saves what the kernel has buffered, though another program keeps the device open"
 c=$(baton attachment connect vm c first --host h2 --device --dir /cluster)
 exec 3<"$c"
