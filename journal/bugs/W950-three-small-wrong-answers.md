@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+The read-only mount is fixed. The other two are open.
 
 ## Who found it
 
@@ -14,12 +14,18 @@ A guest that resets its vhost-user-blk disk and migrates, all within one stall, 
 
 ## Cause
 
-The first is what remains of [W730](W730-a-read-passes-a-write-that-was-left.md): another host's agent knows nothing of that write (`host/src/vhost_user/device.rs`). For the second, a bind mount becomes read-only only after it has reached other namespaces (`csi/src/node/mounts.rs`).
+The first is what remains of [W730](W730-a-read-passes-a-write-that-was-left.md): another host's agent knows nothing of that write (`host/src/vhost_user/device.rs`). For the second, a bind mount became read-only only after it had reached other namespaces. For the third, the store does not count an allocation, which may write zeros (`store/src/io.rs`).
 
-## Proposed fix
+## Fix
 
-Make the mount read-only before it is attached, and count those zeros. For the first, a ring's stop would have to wait, and QEMU's monitor with it.
+The mount is now made read-only before it is attached (`csi/src/node/mounts.rs`).
 
-## Test
+The first is open. A ring's stop would have to wait, and QEMU's monitor with it. The third is open too. A drive does not say how many zeros an allocation has written, and the count that the metric shows also tells a busy drive from a sick one.
 
-None. None of the three has been staged.
+## What it cost
+
+Nothing.
+
+## Tests
+
+A step of `guest/kubelet.sh`, for the second. The other two have not been staged.

@@ -1,12 +1,15 @@
 //! Mounts, which util-linux makes, since it knows how to read a user's options.
 
 use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
 
 use rustix::fs::{AtFlags, CWD, FileType, StatxAttributes, StatxFlags, makedev, statx};
 use rustix::io::Errno;
+use rustix::mount::{MoveMountFlags, OpenTreeFlags, move_mount, open_tree};
 use tonic::Status;
 
 use super::failure;
@@ -40,12 +43,44 @@ pub fn bind(source: &Path, target: &Path, is_read_only: bool) -> Result<(), Stat
                 File::create(target).map(drop)
             };
             made.map_err(failure(target))?;
-            // Only the options that a mount begins with reach the other mount namespaces.
-            let options = if is_read_only { "bind,ro" } else { "bind" };
-            run(Command::new("mount").args(["-o", options]).args([source, target]))?;
+            if is_read_only {
+                bind_read_only(source, target).map_err(failure(target))?;
+            } else {
+                run(Command::new("mount").arg("--bind").args([source, target]))?;
+            }
         }
     }
     Ok(())
+}
+
+/// Only the options that a mount has when it is attached reach the other mount namespaces, and `mount` makes
+/// it read-only afterwards.
+#[allow(unsafe_code, reason = "rustix has no mount_setattr")]
+fn bind_read_only(source: &Path, target: &Path) -> io::Result<()> {
+    let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+    let tree = open_tree(CWD, source, flags)?;
+    let change = libc::mount_attr {
+        attr_set: libc::MOUNT_ATTR_RDONLY,
+        attr_clr: 0,
+        propagation: 0,
+        userns_fd: 0,
+    };
+    let (descriptor, path, bytes) = (tree.as_raw_fd(), c"".as_ptr(), size_of_val(&change));
+    // SAFETY: the kernel only reads the path, and so many bytes of `change`.
+    let result = unsafe {
+        libc::syscall(
+            libc::SYS_mount_setattr,
+            descriptor,
+            path,
+            libc::AT_EMPTY_PATH,
+            &raw const change,
+            bytes,
+        )
+    };
+    if result != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(move_mount(&tree, "", CWD, target, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?)
 }
 
 /// It does nothing if nothing is mounted there.

@@ -4,7 +4,12 @@
 . /machine.sh
 insmod /loop.ko
 export PATH=/usr/bin:/bin
-mkdir -p /kubelet/pods
+mkdir -p /kubelet /peer
+mount -t tmpfs none /kubelet
+mkdir /kubelet/pods
+# /peer gets each mount as another mount namespace would.
+mount --make-shared /kubelet
+mount --bind /kubelet /peer
 for host in h1 h2; do
     crash $host
     printf 'devices = true\nkubelet = "/kubelet"\n' >>"$(config $host)"
@@ -73,6 +78,9 @@ echo saved >/kubelet/one-a/file
 ok NodeStageVolume "$(stage a "$grant")"
 grep -q saved /kubelet/two-a/file
 refuse touch /kubelet/two-a/more
+echo "That is read-only wherever its mount is passed on to (W950)"
+grep -q saved /peer/two-a/file
+refuse touch /peer/two-a/more
 for_one_pod=$(field 2 '')$(field 3 "$(number 1 6)")
 ok NodePublishVolume "$(publish a "$grant" one "$for_one_pod" 0)"
 answers 9 NodePublishVolume "$(publish a "$grant" other "$for_one_pod" 0)"
