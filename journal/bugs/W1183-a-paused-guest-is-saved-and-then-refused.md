@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -14,14 +14,16 @@ Under QEMU 10, `move-in --allow-pause` saved and restored a paused guest, and th
 
 ## Cause
 
-`check_restorable` (`cli/move_in/restart.rs`) admits a paused guest. QEMU 10 leaves its disks inactive after the restore, so the next check refuses it.
+`check_restorable` admitted a paused guest. QEMU 10 leaves its disks inactive after the restore, so the next check refused it.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+Under a QEMU that says whether its nodes are active, a paused guest is refused before the save (`baton/src/move_in/restart.rs`). Activating its disks was not chosen, since libvirt would know nothing of that.
 
-Refuse such a guest before the save, or activate its disks.
+## What it cost
 
-## Test
+Such a guest must be resumed first.
 
-The case [`paused_guest_is_saved_and_then_refused`](../../crates/baton/tests/cases/paused_guest_is_saved_and_then_refused.sh) is expected to fail.
+## Tests
+
+The case [`paused_guest_is_saved_and_then_refused`](../../crates/baton/tests/cases/paused_guest_is_saved_and_then_refused.sh), which needs QEMU 10.

@@ -29,6 +29,12 @@ pub async fn check_restorable(domain: &Domain) -> Result<(), Error> {
 
     // Only QEMU has the paths of a pool's volumes.
     let nodes = qemu.ask("query-named-block-nodes", json!({ "flat": true })).await?;
+    // Only from version 10 does a node say so. That QEMU restores a paused guest with its disks inactive.
+    if status != "running" && items(&nodes).any(|it| it["active"].is_boolean()) {
+        return refuse(
+            "it is paused, and this QEMU would then let none of its disks change".into(),
+        );
+    }
     let files = items(&nodes).filter(|it| it["drv"] == "file" || it["drv"] == "host_device");
     let images = files.filter_map(|it| it["file"].as_str()).map(PathBuf::from);
     let images =

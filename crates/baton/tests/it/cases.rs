@@ -110,7 +110,7 @@ cases! {
     #[ignore = "it writes 700 MiB"] revocation_counts_a_dead_drive {}
     #[ignore = "slow"] revocation_counts_a_node_that_reboots { known_bug!("H1191" fails with "waits for the revoked node"); }
     #[ignore = "a guest"] plugged_leftover_passes_for_a_switch {}
-    #[ignore = "needs QEMU 10"] paused_guest_is_saved_and_then_refused { known_bug!("W1183" fails with "and then refused"); }
+    #[ignore = "needs QEMU 10"] paused_guest_is_saved_and_then_refused {}
     #[ignore = "slow"] two_machines_share_a_generation {}
 }
 
