@@ -48,6 +48,13 @@ groups:
           summary: "The catalog is empty, or from a backup. I/O and failover go on, but nothing can be attached or repaired."
           advice: "Run `baton catalog rebuild`."
 
+      - alert: BatonLogBlocked
+        expr: baton_control_log_blocked > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The log of controller {{ $labels.instance }} is blocked, so it refuses every change."
+          advice: "See to whatever reads its standard error, such as journald."
+
       - alert: BatonReplicaStoppedItself
         expr: sum by (instance) (increase(baton_node_halts_total[10m]) + increase(baton_node_replica_panics_total[10m])) > 0
         labels: { severity: critical }

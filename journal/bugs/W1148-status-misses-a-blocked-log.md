@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -14,14 +14,18 @@ The only controller's log blocked, so every change got 503, as documented. `stat
 
 ## Cause
 
-Only `control/src/http/gate.rs` asks `audit::has_room`. A directive with a field outranks the one that `baton/src/logging.rs` adds for the audit log. Also, `baton-control.service` does not turn off journald's rate limit, which could drop audit lines.
+Only the API's gate asked `audit::has_room`. A directive with a field outranked the one that `baton/src/logging.rs` adds for the audit log. And the unit did not turn off journald's rate limit.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+That controller's status is critical, and names its log. Each controller has the metric `baton_control_log_blocked`, with an alert. The filter goes by targets and levels alone. The unit has `LogRateLimitIntervalSec=0`.
 
-Report the blocked log in `status` and in a metric. Keep audit lines out of that filter, and set `LogRateLimitIntervalSec=0`.
+Another controller's status does not name it, since calls go on through that one.
 
-## Test
+## What it cost
 
-The cases [`status_misses_a_blocked_log`](../../crates/baton/tests/cases/status_misses_a_blocked_log.sh) and [`log_filter_drops_audit_lines`](../../crates/baton/tests/cases/log_filter_drops_audit_lines.sh) are expected to fail.
+`BATON_LOG` ignores a directive that names a field.
+
+## Tests
+
+The cases [`status_misses_a_blocked_log`](../../crates/baton/tests/cases/status_misses_a_blocked_log.sh) and [`log_filter_drops_audit_lines`](../../crates/baton/tests/cases/log_filter_drops_audit_lines.sh), `no_filter_leaves_out_an_audit_line`, and the test of a blocked log in `access.rs`.

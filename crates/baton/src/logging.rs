@@ -10,7 +10,8 @@ use baton_daemon::audit;
 use clap::ValueEnum;
 use tracing::callsite::Identifier;
 use tracing::{Event, Level, Metadata, Subscriber};
-use tracing_subscriber::filter::Targets;
+use tracing_subscriber::Registry;
+use tracing_subscriber::filter::{FilterFn, LevelFilter, Targets, filter_fn};
 use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::layer::{Context, Layer};
 use tracing_subscriber::prelude::*;
@@ -58,9 +59,16 @@ impl Logging {
             Format::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
             Format::Json => lines.json().flatten_event(true).boxed(),
         };
-        let filter = self.log.with_target(audit::TARGET, Level::INFO);
+        let filter = with_audit(self.log);
         tracing_subscriber::registry().with(filter).with(Muffler::default()).with(lines).init();
     }
+}
+
+/// It goes by targets and levels alone, since a directive with a field would outrank the audit log's.
+fn with_audit(targets: Targets) -> FilterFn<impl Fn(&Metadata) -> bool> {
+    let targets = targets.with_target(audit::TARGET, Level::INFO);
+    let most = Layer::<Registry>::max_level_hint(&targets).unwrap_or(LevelFilter::TRACE);
+    filter_fn(move |it| targets.would_enable(it.target(), it.level())).with_max_level_hint(most)
 }
 
 /// Lines on their way to a thread that writes them, so that a log that blocks holds up no I/O.
@@ -272,6 +280,18 @@ mod tests {
         });
         let dropped = queue.lock().dropped;
         assert_eq!(dropped, 0, "the audit line was dropped");
+    }
+
+    /// W1148.
+    #[test]
+    fn no_filter_leaves_out_an_audit_line() {
+        for filter in ["off", "audit=off", "audit[{who}]=off"] {
+            let filtered = tracing_subscriber::registry().with(with_audit(filter.parse().unwrap()));
+            tracing::subscriber::with_default(filtered, || {
+                assert!(tracing::event_enabled!(target: "audit", Level::INFO, who), "{filter}");
+                assert!(!tracing::event_enabled!(target: "other", Level::INFO), "{filter}");
+            });
+        }
     }
 
     /// H640.

@@ -498,6 +498,8 @@ fn a_controller_whose_log_is_blocked_refuses_changes_and_loses_no_audit_line() {
     let taken = (0..200).take_while(|_| call().status == 400).count();
     let refusal = call();
     assert!(refusal.status == 503 && refusal.body.to_string().contains("log is blocked"));
+    let problems = cluster.api.get("status").body["problems"].to_string();
+    assert!(problems.contains("is blocked, so it refuses"), "W1148: {problems}");
     assert_eq!(cluster.api.get("volumes").status, 200);
 
     let lines = std::io::BufRead::lines(std::io::BufReader::new(log)).map(Result::unwrap);

@@ -94,8 +94,8 @@ cases! {
     #[ignore = "it waits for set times"] former_disk_stops_a_standby { known_bug!("H1164" fails with "the standby has stopped"); }
     #[ignore = "slow"] force_shuts_out_a_full_machine { known_bug!("H1140" fails with "and a write gets"); }
     #[ignore = "slow"] worker_keeps_its_first_ca { known_bug!("H1145" fails with "no backup in"); }
-    #[ignore = "slow"] status_misses_a_blocked_log { known_bug!("W1148" fails with "no change is taken"); }
-    #[ignore = "it sets up five machines"] log_filter_drops_audit_lines { known_bug!("W1148" fails with "with no audit line"); }
+    #[ignore = "slow"] status_misses_a_blocked_log {}
+    #[ignore = "it sets up five machines"] log_filter_drops_audit_lines {}
     #[ignore = "slow"] enospc_beside_a_rebuild { known_bug!("W1107" fails with "with two nodes under half full"); }
     #[ignore = "a guest"] ended_link_becomes_a_file {}
     #[ignore = "a guest"] device_inherits_settings {}

@@ -30,6 +30,7 @@ impl Gauges {
             roster.nodes_in_use().map(|node| self.node_views.as_reported(node)).collect();
         metrics.catalog_up.set(self.fleet.catalog_failure().is_none().into());
         metrics.catalog_old.set((self.continuity.state() == CatalogState::Old).into());
+        metrics.log_blocked.set((!baton_daemon::audit::has_room()).into());
         metrics.nodes.set(nodes.len() as i64);
         metrics.nodes_down.set(nodes.iter().filter(|node| !node.up).count() as i64);
         let (hosts, absent_hosts) = self.hosts.count_and_absentees(&roster);

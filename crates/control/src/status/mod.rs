@@ -154,6 +154,12 @@ impl Status {
                 "Ask again. If this lasts, check etcd, or the controller's disk.",
             ));
         }
+        if !baton_daemon::audit::has_room() {
+            problems.push(critical(
+                format!("the log of controller {} is blocked, so it refuses every change", self.name),
+                "See to whatever reads its standard error, such as journald. I/O and failover go on.",
+            ));
+        }
         // An old roster would mislead.
         if status.catalog != CatalogState::Old {
             problems.extend(self.volume_problems.list(&status, &reports, &service.unavailable));
