@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -14,14 +14,16 @@ In a browser, for 30 s after a zone died, Capacity called every rack "repairable
 
 ## Cause
 
-Some panels are fetched only every 30 s, and others are redrawn whole each second (`control/src/http/page.html`). The status gives what it doesn't know as empty (`control/src/status/mod.rs`).
+Some panels were fetched only every 30 s, and a panel with any change was redrawn whole. The status gives what it doesn't know as empty.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+The page asks for every panel again when the health, the catalog or a node's state changes, and within 4 s of an error. It replaces only the elements that differ. While the catalog is not known to be current, or has not answered, an empty list is shown as "Unknown".
 
-Refresh every panel when health changes, and show the unknown as unknown.
+## What it cost
 
-## Test
+One more call for each panel at each such change.
 
-None. It was seen by hand, and needs a browser that stays open through an outage.
+## Tests
+
+`the_page_keeps_a_selection_through_an_outage_and_says_what_it_does_not_know`, in a browser. How soon a slow panel follows has no test, since that would be a timed one.

@@ -326,3 +326,23 @@ fn a_search_finds_new_volumes_keeps_the_focus_and_outlasts_an_outage() {
     });
     ["n1", "n2"].iter().for_each(|it| cluster.process(it).resume().unwrap());
 }
+
+/// W951.
+#[test]
+fn the_page_keeps_a_selection_through_an_outage_and_says_what_it_does_not_know() {
+    let cluster = TestCluster::start();
+    cluster.api.vm("vm", "h1", &["disk"], GIB);
+    let mut tab = Tab::open(&cluster, "disk");
+    tab.wait_for("#unavailable", "None");
+    let select = "ownerDocument.getSelection().selectAllChildren(figures.querySelector('h2'))";
+    tab.on("body", select);
+    cluster.process("n1").kill().unwrap();
+    tab.wait_for("#figures", "Nodes up 2");
+    assert_eq!(tab.on("body", "ownerDocument.getSelection().toString()"), "Nodes up");
+
+    ["n2", "n3", "c1"].into_iter().for_each(|name| cluster.process(name).kill().unwrap());
+    tab.wait_for("title", "no news");
+    cluster.revive("c1");
+    tab.wait_for("#migrations", "Unknown");
+    assert!(!tab.text("#unavailable").contains("None"));
+}
