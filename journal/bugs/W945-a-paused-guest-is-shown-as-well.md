@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Three parts are fixed. A paused guest that has been migrated is still not named.
 
 ## Who found it
 
@@ -14,14 +14,20 @@ An independent tester.
 
 ## Cause
 
-The agent goes by libvirt's reason for a pause, which a migration changes (`host/src/libvirt/rpc.rs`). Each refused try counts as a write (`host/src/vhost_user/ring.rs`). `why` does not look at pauses (`control/src/usage/verdict.rs`). QEMU gives up after the 30 s that Baton's own options set (`baton/src/hypervisor.rs`).
+Without libvirt, the agent knew only of pauses by ENOSPC. `why` did not look at pauses. Each refused try of a vhost-user write counted as a write. And libvirt calls a guest that has arrived paused "paused (user)", whatever had paused it.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+- QEMU dials a crashed agent again only for a request. If it then sends none, it had given up, and its guest is named (`host/src/client/refusal.rs`). More patience was not chosen: QEMU would also wait that long to stop or quit once its export had ended.
+- `why` names a guest that `status` does, and the full nodes.
+- A write that waits for room counts once, from its first try (`host/src/frontend/roomless.rs`).
 
-Ask QEMU why it is paused. Count a request once, from its first try. Have `why` name pauses, and give QEMU more patience.
+**The migrated guest is still not named,** though `host resume` resumes it. Only QEMU knows why it is paused, and the agent's read-only connection to libvirt may not ask. Naming every guest that arrives paused would be wrong for one that an operator has paused. The migration would have to record the source's word.
 
-## Test
+## What it cost
 
-The cases [`moved_guest_stays_paused_unnamed`](../../crates/baton/tests/cases/moved_guest_stays_paused_unnamed.sh), [`plain_guest_paused_unnamed`](../../crates/baton/tests/cases/plain_guest_paused_unnamed.sh), [`why_misses_a_paused_guest`](../../crates/baton/tests/cases/why_misses_a_paused_guest.sh) and [`top_counts_refused_writes`](../../crates/baton/tests/cases/top_counts_refused_writes.sh) are expected to fail.
+Two comparisons for each request.
+
+## Tests
+
+The cases [`plain_guest_paused_unnamed`](../../crates/baton/tests/cases/plain_guest_paused_unnamed.sh), [`why_misses_a_paused_guest`](../../crates/baton/tests/cases/why_misses_a_paused_guest.sh) and [`top_counts_refused_writes`](../../crates/baton/tests/cases/top_counts_refused_writes.sh), `a_guest_whose_agent_outstays_the_reconnect_delay_is_paused_and_resumes_unharmed` and `a_write_that_lacks_room_waits_until_there_is_some`. The case [`moved_guest_stays_paused_unnamed`](../../crates/baton/tests/cases/moved_guest_stays_paused_unnamed.sh) is expected to fail.

@@ -436,7 +436,7 @@ impl Controller {
             &takeovers,
             &admissions,
         );
-        let usage = Usage::new(&catalog, &links, &fleet, &hosts, &drives);
+        let usage = Usage::new(&catalog, &links, &fleet, &hosts, &drives, &paused_guests);
 
         let calls = Arc::new(Calls {
             witnesses,

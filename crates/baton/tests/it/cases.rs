@@ -50,9 +50,9 @@ cases! {
     check_passes_a_busy_drive { known_bug!("W943" fails with "node check passes a drive"); }
     #[ignore = "it waits for set times"] status_calls_served_volumes_held { known_bug!("W944" fails with "status says that they are held"); }
     #[ignore = "a guest"] moved_guest_stays_paused_unnamed { known_bug!("W945" fails with "a guest paused" | "does not name"); }
-    #[ignore = "a guest"] plain_guest_paused_unnamed { known_bug!("W945" fails with "nothing said so"); }
-    #[ignore = "a guest"] why_misses_a_paused_guest { known_bug!("W945" fails with "and why says"); }
-    #[ignore = "a guest"] top_counts_refused_writes { known_bug!("W945" fails with "but top shows"); }
+    #[ignore = "a guest"] plain_guest_paused_unnamed {}
+    #[ignore = "a guest"] why_misses_a_paused_guest {}
+    #[ignore = "a guest"] top_counts_refused_writes {}
     #[ignore = "slow"] cut_off_controller_has_no_witness {}
     #[ignore = "slow"] migration_memory_is_not_changed {}
     #[ignore = "it waits for set times"] removal_counts_a_revoked_node {}

@@ -296,6 +296,12 @@ fn a_write_that_lacks_room_waits_until_there_is_some() {
             .lines()
             .any(|it| it.contains("ENOSPC") && !it.ends_with(" 0") && !it.starts_with('#'))
     });
+    // W945. Each try is quick, and the guest's wait is not.
+    wait_until("its wait was shown", || {
+        let top = cluster.api.get("top").body["volumes"].clone();
+        let mut rows = top.as_array().unwrap().iter();
+        rows.any(|it| it["name"] == "db" && it["write_p99_us"].as_u64() > Some(2_000_000))
+    });
     cluster.api.delete("attachments/hog").ok::<Value>();
     cluster.api.delete("volumes/hog").ok::<Value>();
     while let answer = vm.answer(0)

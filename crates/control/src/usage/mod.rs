@@ -18,7 +18,7 @@ use crate::catalog::Catalog;
 use crate::catalog::rows::{Attachment, Migration, Node};
 use crate::failure::{Failure, Result};
 use crate::hosts::Hosts;
-use crate::members::{Fleet, Links};
+use crate::members::{Fleet, Links, PausedGuests};
 use crate::nodes::drives::Drives;
 use crate::part::part;
 
@@ -34,6 +34,7 @@ part! {
         fleet: Arc<Fleet>,
         hosts: Arc<Hosts>,
         drives: Arc<Drives>,
+        paused_guests: Arc<PausedGuests>,
     }
 }
 
@@ -85,11 +86,13 @@ impl Usage {
             hosts.extend(self.catalog.get::<Migration>(id).await?.map(|it| it.to));
         }
         let (mut disks, mut failure) = (Vec::new(), None);
+        let paused = self.paused_guests.all();
         for host in hosts {
+            let is_paused = paused.get(&HostId::named(&host)).is_some_and(|it| it.contains(name));
             let command = Command::Waits { attachment: name.to_owned() };
             match self.hosts.command(HostId::named(&host), command).await {
                 Ok(Done::Waits(waits)) => {
-                    disks.extend(waits.into_iter().map(|it| self.show(&host, it)));
+                    disks.extend(waits.into_iter().map(|it| self.show(&host, it, is_paused)));
                 }
                 other => failure = other.err(),
             }
@@ -100,7 +103,7 @@ impl Usage {
         }
     }
 
-    fn show(&self, host: &str, disk: DiskWaits) -> api::DiskWaits {
+    fn show(&self, host: &str, disk: DiskWaits, is_paused: bool) -> api::DiskWaits {
         let roster = self.fleet.roster();
         let speed = |&shard: &ShardId| match roster.nodes.get(&shard.node) {
             Some(node) => self.speed(node, [shard].into_iter()),
@@ -110,7 +113,10 @@ impl Usage {
         let space = |shard| Some(self.fleet.sighting(shard)?.report.health.space);
         let full = disk.shards.iter().filter(|&&it| space(it) == Some(Space::Exhausted));
         let full = Vec::from_iter(full.map(|&shard| roster.node_name(shard)));
-        let (waits_for, explanation) = verdict::judge(host, &disk, &replicas, &full);
+        let (waits_for, explanation) = match is_paused {
+            true => verdict::of_paused(host, &full),
+            false => verdict::judge(host, &disk, &replicas, &full),
+        };
         api::DiskWaits {
             volume: disk.volume,
             host: host.to_owned(),

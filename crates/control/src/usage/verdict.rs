@@ -88,6 +88,19 @@ pub fn judge(
     }
 }
 
+/// For a disk whose guest an I/O error has paused.
+pub fn of_paused(host: &str, full: &[String]) -> (WaitsFor, String) {
+    let (paused, resume) =
+        ("an I/O error has paused its guest", format!("`baton host resume {host}`"));
+    match full.join(" and ").as_str() {
+        "" => (WaitsFor::Host, format!("{paused}: see `baton status`, and then run {resume}")),
+        full => (
+            WaitsFor::Room,
+            format!("{paused}, and nodes {full} are full: make room, and run {resume}"),
+        ),
+    }
+}
+
 /// A read waits for the target's drive, and a write for the second flush.
 fn awaited_drive<'a>(disk: &DiskWaits, replicas: &'a [NodeSpeed]) -> Option<(u64, &'a NodeSpeed)> {
     if !disk.mostly_writes {

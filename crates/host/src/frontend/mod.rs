@@ -6,6 +6,7 @@ mod lasting;
 mod loans;
 mod rivals;
 mod room;
+mod roomless;
 #[cfg(test)]
 mod tests;
 
@@ -29,6 +30,7 @@ use tracing::{debug, warn};
 
 pub use self::handover::Saved;
 use self::rivals::Rivals;
+use self::roomless::Roomless;
 use crate::client::{Client, ClientError, Intake, Refusal, Shared};
 use crate::last_write::LastWrites;
 use crate::lasting::Holder;
@@ -55,6 +57,8 @@ const WIDE_BUFFER_BYTES: usize = 1 << 20;
 /// A client that keeps another process waiting for memory, and moves no byte in so many reviews, is closed.
 const IDLE_REVIEWS_MAX: u32 = 30;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+/// QEMU tries to dial again every 16 s at least.
+const REDIAL_TIME: Duration = Duration::from_secs(20);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 struct Door {
@@ -133,6 +137,9 @@ pub struct Frontend {
     metrics: Metrics,
     pub latencies: Recorder,
     meters: Meters,
+    roomless: Roomless,
+    /// Until then, a QEMU that dials one of these generations may be coming back after a crash.
+    redials: (Time, Vec<Generation>),
     /// If so, a connection that this process has made is a block device's.
     pub has_devices: bool,
     pub last_writes: LastWrites,
@@ -167,6 +174,8 @@ impl Frontend {
             metrics,
             latencies: Recorder::new(),
             meters: Meters::default(),
+            roomless: Roomless::default(),
+            redials: (Time(0), Vec::new()),
             has_devices: false,
             last_writes: LastWrites::default(),
             holder: None,
@@ -426,9 +435,19 @@ impl Frontend {
         self.clients_of(generation).next().is_some() || self.vhost_user.is_open(generation)
     }
 
-    /// The generations whose guests seem to be paused for want of room.
-    pub fn refused(&self) -> impl Iterator<Item = Generation> {
-        self.clients.values().filter(|it| it.refusal.is_some()).map(|it| it.generation)
+    /// Call it once the exports are restored, if their connections were not handed over.
+    pub fn expect_redials(&mut self, now: Time) {
+        self.redials = (now + REDIAL_TIME, self.doors.keys().copied().collect());
+    }
+
+    /// The generations whose guests seem to be paused by an I/O error.
+    pub fn refused(&self, now: Time) -> impl Iterator<Item = Generation> {
+        self.clients.values().filter(move |it| it.seems_paused(now)).map(|it| it.generation)
+    }
+
+    /// Whether there are any such, or may soon be.
+    pub fn has_refusals(&self) -> bool {
+        self.clients.values().any(|it| it.refusal.is_some())
     }
 
     pub fn written_at(&self, generation: Generation) -> Time {
@@ -474,7 +493,12 @@ impl Frontend {
     pub fn poll_latencies(&mut self, now: Time) -> Option<Latencies> {
         let pending = self.requests.pending.values().filter(|it| it.is_from_vm);
         let unanswered = pending.map(|it| (it.request.command, it.received_at));
-        let report = self.latencies.poll_report(now, unanswered);
+        let roomless = self.roomless.all().map(|(_, command, since)| (command, since));
+        let report = self.latencies.poll_report(now, unanswered.chain(roomless));
+        if report.is_some() && !self.roomless.is_empty() {
+            self.roomless.tidy(&self.vhost_user);
+            self.latencies.expect_report(now);
+        }
         if !self.requests.pending.is_empty() {
             self.latencies.expect_report(now);
         }
@@ -483,7 +507,8 @@ impl Frontend {
 
     pub fn read_meters(&self, now: Time) -> Reading {
         let pending = self.requests.pending.values();
-        self.meters.read(now, pending.map(|it| (it.key, it.request.command, it.received_at)))
+        let pending = pending.map(|it| (it.key, it.request.command, it.received_at));
+        self.meters.read(now, pending.chain(self.roomless.all()))
     }
 
     pub fn volume_metrics(&self, now: Time, agent: &Agent) -> VolumeMetrics {
@@ -596,9 +621,15 @@ impl Frontend {
     fn reply(&mut self, now: Time, id: u64, result: Result<Completion, Errno>) {
         self.wake_followers(now, id);
         let Some(pending) = self.requests.pending.remove(&id) else { return };
-        let latency = now - pending.received_at;
+        let mut latency = now - pending.received_at;
         self.metrics.observe(&pending.request, result.as_ref().err().copied(), latency);
-        if pending.is_from_vm {
+        if matches!(result, Err(Errno::NoSpc)) && Backend::owns(pending.client) {
+            self.roomless.note_refused(&pending);
+            self.latencies.expect_report(now);
+        } else if pending.is_from_vm {
+            if !self.roomless.is_empty() {
+                latency = now - self.roomless.finish(&pending);
+            }
             self.latencies.record(now, pending.request.command, latency);
             self.meters.record(now, pending.key, &pending.request, latency);
         }
@@ -680,6 +711,11 @@ impl Frontend {
         match Client::new(generation, stream, &self.registry, token) {
             Ok(mut client) => {
                 client.is_device = self.has_devices && client.process == Some(getpid());
+                let now = baton_net::now();
+                if now < self.redials.0 && self.redials.1.contains(&generation) {
+                    client.refusal = Refusal::of_redial(client.process, now);
+                    self.latencies.expect_report(now);
+                }
                 self.clients.insert(token, client.sharing(&door.shared));
                 door.clients.push(token);
                 self.with_output.push(token);

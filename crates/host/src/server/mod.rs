@@ -164,7 +164,10 @@ impl Server {
         };
         match inheritance {
             Some(inheritance) => server.take_over(inheritance).map_err(Error::TakeOver)?,
-            None => server.endpoint.await_revocations(baton_net::now()),
+            None => {
+                server.endpoint.await_revocations(baton_net::now());
+                server.frontend.expect_redials(baton_net::now());
+            }
         }
         server.frontend.last_writes.seal();
         server.agent.turn(baton_net::now());
@@ -396,7 +399,7 @@ impl Server {
     /// It goes with the latencies, and keeps those coming while there are any such guests.
     #[cold]
     fn report_paused_guests(&mut self, now: Time) {
-        let paused = self.frontend.refused().chain(self.libvirt.failed().iter().copied());
+        let paused = self.frontend.refused(now).chain(self.libvirt.failed().iter().copied());
         // A guest that is fenced must stay paused.
         let paused = paused.filter(|&it| self.agent.standing(it) != Some(Standing::Fenced));
         let names: BTreeSet<_> =
@@ -406,7 +409,7 @@ impl Server {
                 names.into_iter().take(PAUSED_GUESTS_MAX).collect(),
             ));
         }
-        if self.frontend.refused().next().is_some() || !self.libvirt.failed().is_empty() {
+        if self.frontend.has_refusals() || !self.libvirt.failed().is_empty() {
             self.frontend.latencies.expect_report(now);
         }
     }
