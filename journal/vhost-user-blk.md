@@ -58,7 +58,10 @@ The bold rows. `host/vhost_user` has them, and its requests take the same way th
 
 ## What is left
 
-- If the agent and its relay both die between the clearing of the last ring's flag and QEMU's reading of the reply, the loss goes unseen. That is some microseconds of each migration.
+- If the agent and its relay both die between the clearing of the last ring's flag and QEMU's reading of the reply, the loss goes unseen. That is some microseconds of each migration ([L926](bugs/L926-drives-of-zeros-and-a-guests-stale-memory.md)). Three cures were thought through, and none was built:
+  - Clear the flag after the reply. QEMU may copy the page first, and a sound guest would then be refused.
+  - Leave the flag set, and show an orderly stop in the reply's index. An empty ring leaves that no spare value, and QEMU drops its log if any later message fails too.
+  - Keep a second flag that only the log carries. A guest's own write to that page would carry it as well.
 - An agent's restart unmaps all guest memory that it has touched, and so takes longer beside large guests. That has not been measured.
 - It has been tried with QEMU 7.2 under TCG only.
 

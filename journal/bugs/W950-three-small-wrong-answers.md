@@ -28,4 +28,4 @@ Nothing.
 
 ## Tests
 
-A step of `guest/kubelet.sh`, for the second. The other two have not been staged.
+A step of `guest/kubelet.sh`, for the second. `a_guest_that_resets_its_disk_and_migrates_reads_what_its_stalled_write_leaves` shows the first, and is expected to fail. The third has no test.

@@ -7,6 +7,7 @@ mod redials;
 use std::os::fd::AsFd;
 
 use baton_api::{Attachment, Migration, MigrationState, Volume};
+use baton_known_bug::known_bug;
 use baton_local::Shape as Cluster;
 use baton_vhost_client::{Answer, Device, Guest, Request, Shape};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -271,6 +272,29 @@ fn a_guest_that_resets_its_disk_reads_what_its_stalled_writes_leave() {
         nodes.iter().for_each(|it| it.resume().unwrap());
         assert!(vm.answer(0).result == Ok(vec![byte; 512]), "it has read what was there before");
     }
+}
+
+#[test]
+fn a_guest_that_resets_its_disk_and_migrates_reads_what_its_stalled_write_leaves() {
+    known_bug!("W950" fails with "it has changed under the guest");
+    let cluster = TestCluster::start();
+    let mut source = Vm::boot(&attach(&cluster, "db"));
+    source.write(0, 1);
+    let socket = cluster.api.begin_held("move", "db", "h2").exports["db"].clone();
+    let nodes = ["n1", "n2", "n3"].map(|it| cluster.process(it));
+    nodes.iter().for_each(|it| it.pause().unwrap());
+    source.guest.submit(0, 1, Request::Write { offset: 0, data: &[2; 512] });
+    assert!(source.ask(1, Request::Serial).is_ok());
+    source.device.stop(&source.guest).unwrap();
+    cluster.process("h1").pause().unwrap();
+    nodes.iter().for_each(|it| it.resume().unwrap());
+
+    let mut arrived = Vm::boot(&socket);
+    let mut read = || arrived.ask(0, Request::Read { offset: 0, length: 512 }).unwrap()[0];
+    let first = read();
+    cluster.process("h1").resume().unwrap();
+    wait_until("the write had landed", || read() == 2);
+    assert!(first == 2, "it has changed under the guest");
 }
 
 #[test]
