@@ -87,6 +87,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Deferred copies](deferred-copies.md): a small write's third copy waits for company. [The first try](third-copies.md) lost.
 - [The short path](short-path.md): what the protocol's own code costs a request, and what limits one volume.
 - [One scheduler](scheduler.md): credit and one queue for every link and drive.
+- [Sharing a shard](sharing-a-shard.md): its log, its memory and its turns, and why not by deadline.
 - [Turns](turns.md): one rule for volumes that credit keeps waiting, and what is left of the others.
 - [Catching up under load](catching-up-under-load.md): why repair never ended near capacity.
 - [Pacing patches](pacing-patches.md): why a catch-up still raises the p99, and a pace that did not pay.

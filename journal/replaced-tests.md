@@ -1678,3 +1678,9 @@ These took a crash of the agent as the way to close a guest's connection, which 
 | --- | --- | --- |
 | `guest/kubelet.sh`, and W930's two cases | They published a block device read-only beside a writable one, which was [W930](bugs/W930-a-read-only-pod-reads-stale-data.md). The script now asserts a refusal in each order, and still that a read-only device reads and can't be written. The cases pass on a refusal that names the cause, and otherwise judge each read as before. | Not yet reviewed. |
 | `guest/hypervisor.sh`, `kubelet.sh` and `mapping.sh` | They asserted that an ended link's name is free, which was [W1121](bugs/W1121-a-reimage-writes-to-a-plain-file.md). At the same places they now assert that it leads nowhere. | Not yet reviewed. |
+## A flood of trims
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| The two scenarios of `floods` | They require that the target takes 500 trims while the quiet VM makes 40 requests. Since [K66](bugs/K66-a-host-floods-a-shard.md)'s fix those end too soon for that, so the VM goes on until 500 are taken, for up to 200 requests. The flood and the limit are the same. | Not yet reviewed. |
+| The floods of `trio`, and `a_strangers_questions_never_keep_a_shard_from_reading_its_hosts` | They asked whether all hosts are left unread. They now ask it of the flooding host, or of any. | Not yet reviewed. |

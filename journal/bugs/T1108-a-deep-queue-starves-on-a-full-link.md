@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Open. One attempt let a paced disk with over 32 unsent requests have 4 MiB in flight. The case then waited 15 s in one run, and the scenario was unchanged, so it was not kept.
 
 ## Who found it
 
@@ -24,4 +24,4 @@ Count the rings' waiting requests, and pace by bytes as well.
 
 ## Test
 
-The case [`deep_queue_starves_on_a_full_link`](../../crates/baton/tests/cases/deep_queue_starves_on_a_full_link.py) is expected to fail.
+The case [`deep_queue_starves_on_a_full_link`](../../crates/baton/tests/cases/deep_queue_starves_on_a_full_link.py) is expected to fail, and so is the scenario `many_queues_of_one_disk_keep_up_with_bulk_writers_on_their_hosts_full_link`.

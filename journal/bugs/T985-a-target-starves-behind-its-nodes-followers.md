@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -14,14 +14,16 @@ On three equal drives that were the limit of the load, some volumes' writes wait
 
 ## Cause
 
-When a store is short of log, its followers' appends get all the room that is freed (`core/src/shard/chores.rs`).
+When a store was short of log, its followers' appends got all the room that was freed.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+Targets get a third of that room, and nobody takes any while others wait for it. See [sharing a shard](../sharing-a-shard.md).
 
-Share that room fairly between followers and targets. A fair queue could give each host a budget too ([K66](K66-a-host-floods-a-shard.md)).
+## What it cost
 
-## Test
+Followers on such a store acknowledge later. The longest wait is still over twice what the whole queue needs.
 
-The case [`target_starves_behind_followers`](../../crates/baton/tests/cases/target_starves_behind_followers.py) is expected to fail.
+## Tests
+
+The scenario `targets_and_followers_share_a_log_that_is_short`, and the case [`target_starves_behind_followers`](../../crates/baton/tests/cases/target_starves_behind_followers.py).

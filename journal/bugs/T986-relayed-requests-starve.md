@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -14,14 +14,16 @@ A host reached a busy target only through a follower. Its reads waited for far o
 
 ## Cause
 
-A target whose memory for requests is full makes direct hosts wait their turn, but drops what is relayed (`core/src/shard/mod.rs`). The host asks again each second, and gets in only by luck.
+A target whose memory for requests was full made direct hosts wait their turn, but dropped what was relayed. The host asked again each second, and got in only by luck.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+Relayed requests have memory of their own, with an account for each volume. See [sharing a shard](../sharing-a-shard.md).
 
-Let relayed requests wait their turn too.
+## What it cost
 
-## Test
+A shard may hold 32 MiB more while hosts are relayed. What a volume relays beyond its share is still dropped.
 
-The case [`relayed_requests_starve`](../../crates/baton/tests/cases/relayed_requests_starve.py) shows it in some runs.
+## Tests
+
+The scenarios `relayed_reads_have_their_turn_at_a_target_that_is_full_of_writes` and `so_do_relayed_writes`, and the case [`relayed_requests_starve`](../../crates/baton/tests/cases/relayed_requests_starve.py).

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -14,14 +14,16 @@ Bulk writers kept 96 MiB queued, which the drives cleared in 3 s. A VM with 32 w
 
 ## Cause
 
-Volumes get equal turns, and a turn is 8 KiB or one whole write (`core/src/flow/budget.rs`). So the small writer's queue takes 16 rounds.
+Volumes got equal turns, and a turn was 8 KiB or one whole write. So the small writer's queue took 16 rounds.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+Small writes share an eighth of each round as extra turns. Equal bytes, which were proposed, starve a deep queue of large writes. See [sharing a shard](../sharing-a-shard.md).
 
-Give turns equal bytes.
+## What it cost
 
-## Test
+A round of large writes is up to an eighth longer. Writes of 32 KiB or more gain nothing ([T1210](T1210-a-deep-queue-of-large-writes-starves.md)).
 
-The case [`small_writes_starve_beside_large`](../../crates/baton/tests/cases/small_writes_starve_beside_large.py) is expected to fail.
+## Tests
+
+The scenario `a_deep_queue_of_small_writes_keeps_up_with_bulk_writers`, and the case [`small_writes_starve_beside_large`](../../crates/baton/tests/cases/small_writes_starve_beside_large.py).

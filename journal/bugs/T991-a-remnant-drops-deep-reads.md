@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -14,14 +14,16 @@ A snapshot was read from a remnant, with many reads at once. They took a second 
 
 ## Cause
 
-A remnant holds 32 reads, and drops the rest until the host sends them again (`core/src/shard/remnant_reads.rs`).
+A remnant held 32 reads, and dropped the rest until the host sent them again.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+Its reads are charged to the shard's memory for requests, as a volume's are, so a host that sends too many is left unread. 256 reads now take 0.05 s.
 
-Let them wait, as a volume's reads do.
+## What it cost
 
-## Test
+Nothing that we know of. While memory is short, still only 32 reads may wait for an origin.
 
-The case [`remnant_drops_deep_reads`](../../crates/baton/tests/cases/remnant_drops_deep_reads.sh) is expected to fail.
+## Tests
+
+The case [`remnant_drops_deep_reads`](../../crates/baton/tests/cases/remnant_drops_deep_reads.sh).

@@ -16,8 +16,8 @@ use rand_pcg::Pcg64Mcg;
 use crate::absences::Absences;
 use crate::agenda::Agenda;
 use crate::flow::{
-    Backlogs, Budget, DeferredCopies, FarEnd, LongReads, Memory, Pauses, Repairs, Scheduler,
-    Sharing,
+    Account, Backlogs, Budget, DeferredCopies, FarEnd, LongReads, Memory, PathId, Pauses, Repairs,
+    Scheduler, Sharing,
 };
 use crate::identity::{Bookmark, Identity, Witness};
 use crate::need::Need;
@@ -61,6 +61,7 @@ pub struct Stats {
 #[derive(Clone, Copy, Debug)]
 pub struct Caller {
     pub party: Party,
+    pub volume: VolumeId,
     pub tag: u64,
     /// The shard that relayed the request.
     pub via: Option<ShardId>,
@@ -68,7 +69,11 @@ pub struct Caller {
 
 impl Caller {
     pub fn of(request: &Request, party: Party, via: Option<ShardId>) -> Self {
-        Self { party, tag: request.tag, via }
+        Self { party, volume: request.volume, tag: request.tag, via }
+    }
+
+    pub fn account(self) -> Account {
+        if self.via.is_some() { Account::Relayed(self.volume) } else { Account::Sender(self.party) }
     }
 }
 
@@ -170,9 +175,17 @@ impl<S: Store + ?Sized> Context<S> {
         self.budget.has_log_room() && self.store.takes_writes()
     }
 
-    /// Whether some volume's turn on a path has come. The store is asked only if one waits for it.
+    /// Whether some volume's turn has come, on a path or at the log. The store is asked only if one waits for it.
     pub fn may_call(&self) -> bool {
-        self.scheduler.may_call(true) && self.scheduler.may_call(self.may_admit_writes())
+        self.may_resume_appends()
+            || (self.scheduler.may_call(true) && self.scheduler.may_call(self.may_admit_writes()))
+    }
+
+    /// Whether the store's next room is owed to writes that are waiting for it.
+    pub fn is_log_awaited(&self) -> bool {
+        let is_any_waiting =
+            !self.backlogs.is_empty() || self.scheduler.has_waiting(PathId::OWN_DRIVE);
+        is_any_waiting && (!self.store.takes_writes() || self.may_resume_appends())
     }
 
     /// Whether there is room for a follower to log another write.
@@ -193,7 +206,6 @@ impl<S: Store + ?Sized> Context<S> {
     }
 
     pub fn backlogs_mut(&mut self) -> &mut Backlogs {
-        self.agenda.stir();
         &mut self.backlogs
     }
 

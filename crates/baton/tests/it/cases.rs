@@ -80,12 +80,12 @@ cases! {
     #[ignore = "a heavy load"] full_node_hands_targets_to_a_drained_one { known_bug!("T982" fails with "went to the drained node"); }
     #[ignore = "a heavy load"] return_by_failover { known_bug!("T983" fails with "went back to it"); }
     #[ignore = "a heavy load"] kill_on_full_links { known_bug!("T984" may fail with "violations, such as"); }
-    #[ignore = "a heavy load"] target_starves_behind_followers { known_bug!("T985" fails with "with a majority in reach"); }
-    #[ignore = "a heavy load"] relayed_requests_starve { known_bug!("T986" may fail with "with a majority in reach"); }
-    #[ignore = "a heavy load"] small_writes_starve_beside_large { known_bug!("T987" fails with "with a majority in reach"); }
+    #[ignore = "a heavy load"] target_starves_behind_followers {}
+    #[ignore = "a heavy load"] relayed_requests_starve {}
+    #[ignore = "a heavy load"] small_writes_starve_beside_large {}
     #[ignore = "a heavy load"] unsteady_follower {}
     #[ignore = "slow"] reboot_needs_both_peers_at_once { known_bug!("T990" fails with "with a majority in reach"); }
-    #[ignore = "it is timed"] remnant_drops_deep_reads { known_bug!("T991" fails with "256 reads of 64 KiB took"); }
+    #[ignore = "it is timed"] remnant_drops_deep_reads {}
     #[ignore = "a guest"] move_in_stores_zeros { known_bug!("T992" fails with "MiB after move-in"); }
     #[ignore = "it waits for set times"] slow_stop_prunes_the_scheduled_backup {}
     #[ignore = "it waits for set times"] rebuild_after_a_moved_disk {}

@@ -1,6 +1,14 @@
 //! How much a shard holds in memory before it pushes back.
 
+use std::collections::hash_map::Entry;
+
 use baton_proto::limits::{BLOCK_BYTES, IO_BLOCKS_MAX};
+use baton_proto::{Party, VolumeId};
+use rustc_hash::FxHashMap;
+
+/// An account may hold this many times what is still free. So one alone gets nearly all, and busy ones get
+/// equal parts.
+const TIMES_FREE: usize = 8;
 
 /// Every limit on a shard's memory and credit follows from one size.
 #[derive(Clone, Copy, Debug)]
@@ -49,7 +57,8 @@ impl Memory {
         32 * self.burst_bytes
     }
 
-    /// Past this much in requests that it has taken and not begun or answered, it takes no more.
+    /// Past this much in requests that it has taken and not begun or answered, it takes no more. It has as
+    /// much again for relayed ones.
     pub const fn request_bytes(self) -> usize {
         32 * self.burst_bytes
     }
@@ -71,18 +80,36 @@ const _: () = {
     assert!(Memory::TINY.late_volume_bytes() < Memory::TINY.log_bytes() / 2);
 };
 
+/// Whose share of the memory for requests one is charged to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Account {
+    /// A host that has had its share is left unread.
+    Sender(Party),
+    /// A peer can't be left unread, so what it relays beyond a volume's share is dropped. These accounts have
+    /// memory of their own, since hosts that wait in their sockets take any other as soon as it is free.
+    Relayed(VolumeId),
+}
+
+impl Account {
+    fn pool(self) -> usize {
+        usize::from(matches!(self, Self::Relayed(_)))
+    }
+}
+
 /// How much of its [`Memory`] a shard is using.
 pub struct Budget {
     memory: Memory,
     /// Entries that targets keep for their followers.
     log_bytes: usize,
-    /// Writes that wait to be admitted, and reads under way.
-    request_bytes: usize,
+    /// Writes that wait to be admitted, and reads under way: those that came directly, and the relayed ones.
+    request_bytes: [usize; 2],
+    /// Those that hold any.
+    accounts: FxHashMap<Account, usize>,
 }
 
 impl Budget {
     pub fn new(memory: Memory) -> Self {
-        Self { memory, log_bytes: 0, request_bytes: 0 }
+        Self { memory, log_bytes: 0, request_bytes: [0; 2], accounts: FxHashMap::default() }
     }
 
     pub fn memory(&self) -> Memory {
@@ -90,15 +117,22 @@ impl Budget {
     }
 
     pub fn request_bytes(&self) -> usize {
-        self.request_bytes
+        self.request_bytes.iter().sum()
     }
 
-    pub fn hold_request(&mut self, bytes: usize) {
-        self.request_bytes += bytes;
+    pub fn hold_request(&mut self, account: Account, bytes: usize) {
+        self.request_bytes[account.pool()] += bytes;
+        *self.accounts.entry(account).or_default() += bytes;
     }
 
-    pub fn release_request(&mut self, bytes: usize) {
-        self.request_bytes -= bytes;
+    pub fn release_request(&mut self, account: Account, bytes: usize) {
+        self.request_bytes[account.pool()] -= bytes;
+        if let Entry::Occupied(mut held) = self.accounts.entry(account) {
+            *held.get_mut() -= bytes;
+            if *held.get() == 0 {
+                held.remove();
+            }
+        }
     }
 
     /// Changes what one target's log is `charged`.
@@ -106,13 +140,28 @@ impl Budget {
         self.log_bytes = self.log_bytes - std::mem::replace(charged, bytes) + bytes;
     }
 
-    pub fn has_request_room(&self) -> bool {
-        self.request_bytes < self.memory.request_bytes()
+    /// The last eighth is for accounts that hold nothing.
+    pub fn has_request_room(&self, account: Account) -> bool {
+        let (bytes, most) = (self.request_bytes[account.pool()], self.memory.request_bytes());
+        let share = TIMES_FREE * (most - most / 8).saturating_sub(bytes);
+        let is_within_share = || self.accounts.get(&account).is_none_or(|&held| held <= share);
+        bytes <= share || (bytes < most && is_within_share())
+    }
+
+    /// Whether even a sender that holds nothing must wait.
+    pub fn is_full_for_senders(&self) -> bool {
+        self.request_bytes[0] >= self.memory.request_bytes()
+    }
+
+    pub fn is_any_sender_full(&self) -> bool {
+        let is_full =
+            |&it: &Account| matches!(it, Account::Sender(_)) && !self.has_request_room(it);
+        !self.can_spare(0) && self.accounts.keys().any(is_full)
     }
 
     /// Whether there is room for this much more in requests that are going nowhere.
     pub fn can_spare(&self, bytes: usize) -> bool {
-        self.request_bytes + bytes < self.memory.request_bytes() / 2
+        self.request_bytes() + bytes < self.memory.request_bytes() / 2
     }
 
     pub fn has_log_room(&self) -> bool {

@@ -27,7 +27,7 @@ mod scheduler;
 mod share;
 
 pub use self::backlogs::Backlogs;
-pub use self::budget::{Budget, Memory};
+pub use self::budget::{Account, Budget, Memory};
 pub use self::credit::{Credit, FarEnd, PATIENCE_MAX, QUEUED};
 pub use self::deferred_copies::{DeferredCopies, Hedge};
 pub use self::estimate::Estimate;

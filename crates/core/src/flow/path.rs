@@ -140,6 +140,7 @@ impl Path {
             _ => Duration::ZERO,
         };
         let usual = if self.pipe.credit.is_far() { FAR_TURNS } else { 1 };
+        let usual = if class == Class::Write { usual.max(self.queue.cheap_turns()) } else { usual };
         let (ticket, volume) = self.queue.pop(class);
         Some((ticket, volume, usual.max(missed.div_duration_f32(MISSED_TURN) as u32)))
     }

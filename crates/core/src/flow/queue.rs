@@ -10,6 +10,8 @@
 //! goes only if the path has little queue. So when a path is just too slow, bulk writers wait and small
 //! writes don't. A volume has one place in the queue, and goes to the back after each turn. So in deep
 //! overload all get equal turns, which is what P4 needs: a VM queues so many requests, not so many bytes.
+//! But small writes may also share an eighth of a round, so that a deep queue of them need not sit through a round
+//! of large ones for each.
 //!
 //! A volume that writes more bytes in small writes than in large ones is no bulk writer. Its large writes
 //! are due at once too, since its log is in order and its small ones would wait behind them.
@@ -20,7 +22,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_proto::limits::EXTENT_BYTES;
+use baton_proto::limits::{BLOCK_BYTES, EXTENT_BYTES};
 use baton_proto::{Time, VolumeId};
 
 use super::credit::{PATIENCE, PATIENCE_MAX, QUEUED};
@@ -33,6 +35,8 @@ pub const LARGE_BYTES: usize = 32 * 1024;
 const LARGE_INTERVAL: Duration = PATIENCE.saturating_mul(4);
 /// The most in large writes that a volume's small ones can make due at once.
 const SMALL_BYTES_MAX: usize = 8 * LARGE_BYTES;
+/// Small writes have extra turns, for one byte in so many of those that wait.
+const EXTRA_SHARE: usize = 8;
 /// How much of its share a volume may save up, to go ahead with.
 const SAVED_BYTES_MAX: u64 = 4 * REQUEST_COST_BYTES as u64;
 /// Each background class is sure of one byte for every so many that the classes above it send.
@@ -173,6 +177,9 @@ impl Claim {
 pub struct Queue {
     /// In the order in which they are due.
     writes: BTreeMap<(Time, Ticket), Waiter>,
+    /// The sum of their sizes, and how many are small.
+    waiting_bytes: usize,
+    small_writes: usize,
     /// Those that came while size was ignored, and when, in the order in which their shares cover them.
     fair_order: BTreeMap<(u64, Ticket), Time>,
     /// The cost that a volume would have been served by now, had it always been waiting.
@@ -190,6 +197,7 @@ struct Waiter {
     covered_at: u64,
     since: Time,
     volume: VolumeId,
+    bytes: usize,
 }
 
 #[derive(Default)]
@@ -252,7 +260,10 @@ impl Queue {
                     if self.ignores_size {
                         self.fair_order.insert((covered_at, ticket), due);
                     }
-                    self.writes.insert((due, ticket), Waiter { covered_at, since, volume });
+                    let bytes = demand.bytes;
+                    self.waiting_bytes += bytes;
+                    self.small_writes += usize::from(bytes < LARGE_BYTES);
+                    self.writes.insert((due, ticket), Waiter { covered_at, since, volume, bytes });
                 }
                 class => self.of(class).waiting.push_back((ticket, demand.volume)),
             }
@@ -276,6 +287,16 @@ impl Queue {
             (None, Some(first)) => (Class::Write, first.claim(now)),
             (None, None) => waiting.next().map(|(class, _)| (class, Claim::leftover(class)))?,
         })
+    }
+
+    /// How many writes like the next one fit in its part of the [`EXTRA_SHARE`]. None do while writes share by cost.
+    pub fn cheap_turns(&self) -> u32 {
+        let next = self.writes.first_key_value().map(|(_, it)| it.bytes);
+        let small = next.filter(|&bytes| bytes < LARGE_BYTES && self.fair_order.is_empty());
+        let turns = |bytes: usize| {
+            self.waiting_bytes / EXTRA_SHARE / self.small_writes / bytes.max(BLOCK_BYTES)
+        };
+        small.map_or(0, turns) as u32
     }
 
     pub fn pop(&mut self, class: Class) -> (Ticket, VolumeId) {
@@ -339,6 +360,8 @@ impl Queue {
         let (due, ticket) = fairest.filter(|_| is_shared).unwrap_or(earliest);
         let waiter = self.writes.remove(&(due, ticket)).expect("it is waiting");
         self.fair_order.remove(&(waiter.covered_at, ticket));
+        self.waiting_bytes -= waiter.bytes;
+        self.small_writes -= usize::from(waiter.bytes < LARGE_BYTES);
         Some((ticket, waiter.volume))
     }
 
@@ -448,6 +471,23 @@ mod tests {
     fn in_deep_overload_volumes_get_equal_turns_whatever_they_write() {
         let volumes = [(Class::Write, SMALL), (Class::Write, 8 * LARGE_BYTES)];
         assert_eq!(turns(&volumes, Duration::from_millis(100), true), [500, 500]);
+    }
+
+    #[test]
+    fn small_writes_share_an_eighth_of_a_round() {
+        let cheap_turns = |small, large| {
+            let mut queue = Queue::default();
+            for bytes in [vec![SMALL; small], vec![64 * SMALL; large]].concat() {
+                let (volume, class) = (VolumeId(1), Class::Write);
+                let demand = Demand { volume, class, bytes, backlogged_since: START };
+                assert!(!queue.ask(START, &mut Place::default(), &demand, |_| false));
+            }
+            queue.cheap_turns()
+        };
+        assert_eq!(
+            [(1, 4), (8, 4), (100, 4), (0, 4)].map(|(a, b)| cheap_turns(a, b)),
+            [32, 4, 0, 0]
+        );
     }
 
     #[test]

@@ -39,11 +39,16 @@ impl Intake {
         if let Some(backlog) = &mut self.backlog {
             if (backlog.epoch, backlog.last) == (epoch, *previous) {
                 *previous = backlog.previous;
+                hurry_if_urgent(cx, group, &*entries);
                 return backlog.extend(cx, std::mem::take(entries), *commit);
             }
             backlog.clear(cx);
         }
-        let taken = count_takeable(cx, entries.iter());
+        let is_write = |entry: &Entry| matches!(entry.record, Record::Write { .. });
+        let taken = match cx.backlogs().is_rationed() {
+            true => entries.iter().position(is_write).unwrap_or(entries.len()),
+            false => count_takeable(cx, entries.iter()),
+        };
         let kept = entries.split_off(taken);
         if drop_if_full(cx, group, entries, (epoch, *commit)) || kept.is_empty() {
             return;
@@ -54,6 +59,7 @@ impl Intake {
         });
         let previous = entries.last().map_or(*previous, |entry| entry.stamp);
         **backlog = Backlog { epoch, previous, last: previous, ..Backlog::default() };
+        hurry_if_urgent(cx, group, &kept);
         backlog.extend(cx, kept, *commit);
     }
 
@@ -66,13 +72,14 @@ impl Intake {
         }
         let count = count_takeable(cx, backlog.entries.iter());
         let mut entries = Vec::from_iter(backlog.entries.drain(..count));
-        cx.backlogs_mut().release(weight(&entries));
+        cx.backlogs_mut().note_resumed(weight(&entries));
         let (previous, commit) = (backlog.previous, backlog.commit);
         backlog.previous = entries.last().map_or(previous, |entry| entry.stamp);
         if drop_if_full(cx, group, &mut entries, (backlog.epoch, commit)) {
             backlog.clear(cx);
         } else if !backlog.entries.is_empty() {
             cx.backlogs_mut().push(group.volume);
+            hurry_if_urgent(cx, group, &backlog.entries);
             self.backlog = Some(backlog);
         } else if backlog.previous != backlog.last {
             group.tell(cx, from.id, Body::Resend);
@@ -99,6 +106,17 @@ impl Backlog {
 
     fn clear(&mut self, cx: &mut Context) {
         cx.backlogs_mut().release(weight(&std::mem::take(self).entries));
+    }
+}
+
+/// A new target's first entry or a change of owner waits for its own volume's writes, and for no other follower's.
+fn hurry_if_urgent<'a>(
+    cx: &mut Context,
+    group: &Group,
+    entries: impl IntoIterator<Item = &'a Entry>,
+) {
+    if !entries.into_iter().all(|entry| entry.record.is_io()) {
+        cx.backlogs_mut().hurry(group.volume);
     }
 }
 

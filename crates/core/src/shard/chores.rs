@@ -11,15 +11,13 @@ impl<S: Store + 'static> Shard<S> {
     /// Does what is due, each kind of work within its budget.
     #[inline(never)]
     pub(super) fn do_chores(&mut self) {
-        self.resume_appends();
         self.keep_in_touch();
         self.ring_alarms();
         self.start_repairs();
         self.fetch();
         self.take_census();
         // These wait for the store, which may do something in any turn.
-        let awaits_store = !self.cx.backlogs().is_empty()
-            || self.fills.awaits_store()
+        let awaits_store = self.fills.awaits_store()
             || self.fetcher.awaits_store()
             || self.next_report <= self.cx.now;
         match awaits_store {
@@ -32,7 +30,7 @@ impl<S: Store + 'static> Shard<S> {
     #[inline(never)]
     pub(super) fn next_chore(&self) -> Time {
         let cx = &self.cx;
-        let is_ready = cx.repairs().may_start() || cx.may_resume_appends() || self.census.is_some();
+        let is_ready = cx.repairs().may_start() || self.census.is_some();
         let times = [
             is_ready.then_some(cx.now),
             cx.agenda.poll_timeout(cx.now),
@@ -41,16 +39,6 @@ impl<S: Store + 'static> Shard<S> {
             self.fetcher.poll_timeout(),
         ];
         times.into_iter().flatten().fold(self.next_heartbeat, Time::min)
-    }
-
-    fn resume_appends(&mut self) {
-        for _ in 0..REPLICAS_PER_TURN {
-            if !self.cx.may_resume_appends() {
-                break;
-            }
-            let volume = self.cx.backlogs_mut().pop().expect("one is waiting");
-            self.with(volume, Replica::resume_appends);
-        }
     }
 
     fn ring_alarms(&mut self) {

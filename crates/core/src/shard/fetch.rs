@@ -88,7 +88,7 @@ impl<S: Store + 'static> Shard<S> {
         let result = self.guard(copy, |shard| shard.with_fetcher(step));
         if result.is_none() {
             self.fetcher.forget(copy);
-            self.remnant_reads.forget(copy);
+            self.remnant_reads.forget(self.cx.budget_mut(), copy);
         }
         while let Some((volume, outcome)) = self.with_fetcher(Fetcher::poll_outcome) {
             match outcome {

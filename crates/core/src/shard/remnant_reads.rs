@@ -11,14 +11,17 @@ use baton_proto::{Party, Refusal, Reply, Request, SnapshotId, State, VolumeId};
 use super::Shard;
 use crate::blocks::{Fetched, Verdict, needs_origin};
 use crate::context::{Caller, Context};
+use crate::flow::Budget;
 use crate::need::{Cause, Need};
 use crate::replication::check;
 use crate::store::prelude::*;
 use crate::store::{Incomplete, Store, Ticket};
 
-/// How many reads may be under way. A host that gets no answer inquires, and then sends its read again.
-const READS_MAX: usize = 32;
+/// How many reads may wait for an origin while memory is short, since that may be away for long. A host that gets
+/// no answer inquires, and then sends its read again.
+const FETCHING_MAX: usize = 32;
 
+/// They are charged to the shard's budget for requests.
 #[derive(Default)]
 pub struct RemnantReads(Vec<Read>);
 
@@ -36,8 +39,15 @@ struct Read {
 
 impl RemnantReads {
     /// The remnant is gone, and the store may never end what it had begun for it.
-    pub fn forget(&mut self, slot: VolumeId) {
-        self.0.retain(|read| read.slot != slot);
+    pub fn forget(&mut self, budget: &mut Budget, slot: VolumeId) {
+        for read in self.0.extract_if(.., |read| read.slot == slot) {
+            budget.release_request(read.caller.account(), read.weight());
+        }
+    }
+
+    fn add(&mut self, budget: &mut Budget, read: Read) {
+        budget.hold_request(read.caller.account(), read.weight());
+        self.0.push(read);
     }
 
     fn holds(&self, caller: Caller) -> bool {
@@ -46,6 +56,10 @@ impl RemnantReads {
 }
 
 impl Read {
+    fn weight(&self) -> usize {
+        size_of::<Self>() + self.blocks.bytes()
+    }
+
     fn begin(&mut self, cx: &mut Context) {
         let ticket = *self.ticket.insert(cx.ticket());
         match self.snapshot {
@@ -121,6 +135,7 @@ impl<S: Store + 'static> Shard<S> {
         let Some(read) = reads.extract_if(.., |it| it.ticket == Some(ticket)).next() else {
             return;
         };
+        self.cx.budget_mut().release_request(read.caller.account(), read.weight());
         let has_unread = self.cx.store.has_unread(read.slot, read.blocks.extent());
         let verdict = read.origin.min(Verdict::of_own_drives(&self.cx, has_unread));
         let is_worth_a_wait =
@@ -150,18 +165,19 @@ impl<S: Store + 'static> Shard<S> {
     }
 
     fn begin_remnant_read(&mut self, mut read: Read) {
-        if self.remnant_reads.0.len() >= READS_MAX {
-            return;
-        }
         let (slot, extent) = (read.slot, read.blocks.extent());
         if needs_origin(&self.cx.store, slot, read.snapshot, extent) {
-            self.remnant_reads.0.push(read);
+            let fetching = self.remnant_reads.0.iter().filter(|it| it.ticket.is_none());
+            if !self.cx.budget().can_spare(read.weight()) && fetching.count() >= FETCHING_MAX {
+                return;
+            }
+            self.remnant_reads.add(self.cx.budget_mut(), read);
             self.fetching(slot, |fetcher, env| {
                 fetcher.start(env, slot, Need::Extent(extent, Cause::Read))
             });
         } else {
             read.begin(&mut self.cx);
-            self.remnant_reads.0.push(read);
+            self.remnant_reads.add(self.cx.budget_mut(), read);
         }
     }
 

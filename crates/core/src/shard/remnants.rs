@@ -246,7 +246,7 @@ impl<S: Store + 'static> Shard<S> {
     }
 
     fn erase_remnant(&mut self, slot: VolumeId) {
-        self.remnant_reads.forget(slot);
+        self.remnant_reads.forget(self.cx.budget_mut(), slot);
         self.fetcher.forget(slot);
         self.cx.store.remove(slot, ReplicaId::default());
         self.remnants.free_slot(slot);

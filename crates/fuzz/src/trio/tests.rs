@@ -59,7 +59,7 @@ fn flood_with_claims(volume: VolumeId) -> Trio {
     let (op, seen) = (Op::Commit(claim.clone()), Stamp::default());
     let request = Request { tag: 1, volume, seen, relay: false, backlog_ms: 0, op };
     for _ in 0..(pending_bytes + target_log_bytes) / claim.weight() {
-        if trio.shards[0].accepts_host_input() {
+        if trio.shards[0].accepts_input_from(HOST) {
             trio.deliver(HOST, 0, Message::Request(request.clone()));
         }
     }
@@ -68,7 +68,7 @@ fn flood_with_claims(volume: VolumeId) -> Trio {
 
 #[test]
 fn an_owners_flood_of_claims_is_pushed_back() {
-    assert!(!flood_with_claims(VOLUME).shards[0].accepts_host_input());
+    assert!(!flood_with_claims(VOLUME).shards[0].accepts_input_from(HOST));
 }
 
 /// Each takes the shard up to a millisecond, whatever the host's own agent would have held back.
@@ -86,7 +86,7 @@ fn a_shard_takes_only_a_turns_worth_of_long_trims_or_questions_at_once() {
         );
         trio.run_ms(10);
         let mut tag = 0;
-        while trio.shards[0].accepts_host_input() {
+        while trio.shards[0].accepts_input_from(HOST) {
             let (op, seen) = (op(tag), Stamp::default());
             let request = Request { tag, volume: VOLUME, seen, relay: false, backlog_ms: 0, op };
             trio.deliver(HOST, 0, Message::Request(request));
@@ -94,14 +94,16 @@ fn a_shard_takes_only_a_turns_worth_of_long_trims_or_questions_at_once() {
             assert!(tag < 200, "it takes more and more");
         }
         trio.run_ms(200);
-        assert!(trio.shards[0].accepts_host_input());
+        assert!(trio.shards[0].accepts_input_from(HOST));
     }
 }
 
 #[test]
 fn a_strangers_flood_of_claims_is_dropped_and_shuts_nobody_out() {
     let shard = &flood_with_claims(NEIGHBOUR).shards[0];
-    assert!(shard.buffered_bytes() < Memory::DEFAULT.request_bytes() && shard.accepts_host_input());
+    assert!(
+        shard.buffered_bytes() < Memory::DEFAULT.request_bytes() && shard.accepts_input_from(HOST)
+    );
 }
 
 #[test]

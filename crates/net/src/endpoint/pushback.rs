@@ -11,7 +11,7 @@ use std::time::Duration;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{Message, Op, Party, Request, Time};
 use mio::Token;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::BACKLOG_BYTES_MAX;
 use crate::connection::BATCH_BYTES;
@@ -55,6 +55,8 @@ pub(super) struct Hosts {
     asking: VecDeque<Token>,
     unsent_bytes: usize,
     pub is_paused: bool,
+    /// Those that are paused while the others are served.
+    pub paused: FxHashSet<Party>,
 }
 
 impl Hosts {
@@ -154,7 +156,10 @@ impl Hosts {
         if self.is_paused || self.unsent_bytes >= FULL_BYTES {
             return None;
         }
-        self.asking.iter().position(|token| self.lines[token].may_ask(self.is_backlogged()))
+        let may_ask = |line: &Pushback| {
+            !self.paused.contains(&line.party) && line.may_ask(self.is_backlogged())
+        };
+        self.asking.iter().position(|token| may_ask(&self.lines[token]))
     }
 }
 

@@ -45,6 +45,21 @@ fn a_connection_outlives_its_keys() {
 }
 
 #[test]
+fn a_host_that_is_paused_alone_gets_pongs_until_it_is_resumed() {
+    let cluster = Cluster::new();
+    let (mut host, mut node) = host_and_node(&cluster);
+    node.endpoint.pause_host(host.party);
+    node.endpoint.resume_hosts_if(|party| party != host.party);
+    (0..100).for_each(|_| host.endpoint.send(node.party, data(0, 64)));
+    run_until([&mut host, &mut node], |[host, _]| host.messages.len() == 5);
+    assert!(host.messages.iter().all(|it| *it == Message::Pong) && node.messages.is_empty());
+
+    node.endpoint.resume_hosts_if(|_| true);
+    run_until([&mut host, &mut node], |[_, node]| node.messages.len() == 100);
+    assert_eq!(host.links, [Link::Up]);
+}
+
+#[test]
 fn a_host_that_is_pushed_back_gets_pongs_and_keeps_its_connection() {
     let cluster = Cluster::new();
     let (mut host, mut node) = host_and_node(&cluster);

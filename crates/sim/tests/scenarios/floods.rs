@@ -39,13 +39,18 @@ fn wait_beside(trims: u64, volumes: u64, delay: Duration) -> Verdict<Duration> {
         world.forge(SOURCE, TARGET, Request { volume, op, ..request })?;
     }
     world.take_longest_stall();
-    for verb in [Verb::Write, Verb::Read].repeat(20) {
+    let taken = |world: &World| -> u64 {
+        firsts.iter().map(|&(it, first)| next_writer(world, it).sequence - first.sequence).sum()
+    };
+    for (count, verb) in [Verb::Write, Verb::Read].repeat(100).into_iter().enumerate() {
+        if count >= 40 && taken(&world) >= trims / 100 {
+            break;
+        }
         world.run_for(ms(2))?;
         world.request(verb, quiet, 0..8);
         drain(&mut world, ms(60_000))?;
     }
-    let taken = firsts.iter().map(|&(it, first)| next_writer(&world, it).sequence - first.sequence);
-    let (taken, waited) = (taken.sum::<u64>(), world.take_longest_stall());
+    let (taken, waited) = (taken(&world), world.take_longest_stall());
     println!("{taken} trims of {volumes} volumes, on drives of {delay:?}: a wait of {waited:?}");
     assert!(taken >= trims / 100, "the target did not take the flood");
     Ok(waited)
@@ -66,6 +71,5 @@ fn a_flood_of_long_trims_does_not_stall_another_hosts_vm() -> Verdict {
 
 #[test]
 fn nor_does_it_on_slow_drives() -> Verdict {
-    baton_known_bug::known_bug!("K66" fails with "beside 50000 trims, the quiet VM waited");
     assert_no_stall_on_drives_of(ms(200))
 }

@@ -171,7 +171,7 @@ fn a_strangers_questions_never_keep_a_shard_from_reading_its_hosts() {
                 Request { op, ..question(tag, grant, Stamp::default()) },
             )?;
         }
-        let is_deaf = |world: &World| world.shard(TARGET).is_some_and(|s| !s.accepts_host_input());
+        let is_deaf = |world: &World| world.shard(TARGET).is_some_and(|s| s.pushes_back());
         assert!(!world.run_until(ms(300), is_deaf)?);
         Ok(())
     });

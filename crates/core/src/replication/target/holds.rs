@@ -30,6 +30,7 @@ pub fn tell_destination(cx: &mut Context, group: &Group) {
 fn tell(cx: &mut Context, group: &Group, host: HostId, news: &Answer) {
     for shard in group.shards() {
         let via = Some(shard).filter(|&shard| shard != cx.id);
-        group.answer(cx, Caller { party: Party::Host(host), tag: UNASKED, via }, news.clone());
+        let caller = Caller { party: Party::Host(host), volume: group.volume, tag: UNASKED, via };
+        group.answer(cx, caller, news.clone());
     }
 }

@@ -26,7 +26,7 @@ pub struct Pending {
 
 impl Pending {
     pub fn enqueue(&mut self, budget: &mut Budget, caller: Caller, record: Record) {
-        budget.hold_request(record.weight());
+        budget.hold_request(caller.account(), record.weight());
         self.waiting.push_back((caller, record));
     }
 
@@ -36,7 +36,9 @@ impl Pending {
     }
 
     pub fn dequeue(&mut self, budget: &mut Budget) -> Option<(Caller, Record)> {
-        self.waiting.pop_front().inspect(|(_, record)| budget.release_request(record.weight()))
+        let (caller, record) = self.waiting.pop_front()?;
+        budget.release_request(caller.account(), record.weight());
+        Some((caller, record))
     }
 
     pub fn waiting(&self) -> usize {
@@ -115,12 +117,17 @@ pub fn is_copy(held: Caller, caller: Caller) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use baton_proto::HostId;
+    use baton_proto::{HostId, VolumeId};
 
     use super::*;
 
     fn caller(number: u64, round: u64) -> Caller {
-        Caller { party: Party::Host(HostId(1)), tag: number << ROUND_BITS | round, via: None }
+        Caller {
+            party: Party::Host(HostId(1)),
+            volume: VolumeId(1),
+            tag: number << ROUND_BITS | round,
+            via: None,
+        }
     }
 
     #[test]

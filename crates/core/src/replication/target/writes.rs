@@ -92,8 +92,8 @@ impl Target {
         {
             return false;
         }
-        let (demand, is_open) =
-            (self.followers.demand(group, Class::Write, bytes), cx.may_admit_writes());
+        let demand = self.followers.demand(group, Class::Write, bytes);
+        let is_open = !cx.backlogs().is_rationed() && cx.may_admit_writes();
         (is_open && self.followers.outrun_the_target(cx, group))
             || cx.scheduler_mut().ask(&mut self.sender, &demand, is_open).is_some()
     }
@@ -108,6 +108,7 @@ impl Target {
         let demand = self.followers.demand(group, Class::Write, record.weight());
         self.propose(cx, group, caller, record);
         cx.scheduler_mut().note_sent(&mut self.sender, &demand, group.logged_at.0, demand.bytes);
+        cx.backlogs_mut().note_target_write(demand.bytes);
         self.followers.note_admitted();
         self.charge(cx, group);
     }
