@@ -79,6 +79,14 @@ In four runs each of a quarter of the drain, the means were 2,391, 2,408 and 2,3
   Any other disk, or a long wait, is a miss and costs eight hits. Heartbeats, drives and repairs count for nothing.
 - A shard sleeps in a gap only if over 150 µs of it are left.
 
+**The final rule was not timed on a quiet machine.** It differs from the last row of the fio table in one point: a disk that follows itself is always a hit. Nor were the whole `drain.toml` and `peak.toml` run.
+On an overloaded machine, three plain runs in turns with the rule of four descriptors gave these thousands of IOPS. They are too unsteady to rank, but the middle two may show a cost.
+
+| | Reads, 8 disks at depth 32 | Writes, likewise | Writes, 1 disk at depth 16 | At depth 1 |
+| --- | --- | --- | --- | --- |
+| Four descriptors, and short sleeps | 40, 45, 37 | 31, 37, 29 | 14.5, 11.7, 12.7 | 2.5, 1.4, 2.0 |
+| This decision | 38, 41, 47 | 26, 27, 33 | 10.4, 9.2, 13.8 | 2.3, 2.4, 2.1 |
+
 ### What stands in the way
 
 Half of a request's CPU is the kernel sending, receiving and switching threads. Fewer wake-ups cost latency, as the last row of the first table shows.
@@ -86,6 +94,6 @@ One packet in five is a bare acknowledgement. We saw no way to spare those that 
 
 ## What went wrong
 
-- We blamed the loss with faults on adoption, and on deep queues that do away with gaps. Neither shows, and spinning was all of it.
+- We blamed the loss with faults on adoption, and on deep queues that do away with gaps. Neither shows, and to stop spinning won it all back.
 - At first a miss still cost 16 hits. But a write brings a follower one hit where it had brought two, so one disk at depth 1 spun only now and then.
 - We suspected the timers of gaps, since arming one can leave a virtual machine. They take under 1 µs of a request on nodes.
