@@ -1684,3 +1684,9 @@ These took a crash of the agent as the way to close a guest's connection, which 
 | --- | --- | --- |
 | The two scenarios of `floods` | They require that the target takes 500 trims while the quiet VM makes 40 requests. Since [K66](bugs/K66-a-host-floods-a-shard.md)'s fix those end too soon for that, so the VM goes on until 500 are taken, for up to 200 requests. The flood and the limit are the same. | Not yet reviewed. |
 | The floods of `trio`, and `a_strangers_questions_never_keep_a_shard_from_reading_its_hosts` | They asked whether all hosts are left unread. They now ask it of the flooding host, or of any. | Not yet reviewed. |
+## Revocations beside a voter that is down
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `the_second_of_a_writes_two_copies_is_not_revoked_unasked` | Its set-up revoked one node with no flag while another was down, which was [H1191](bugs/H1191-a-revocation-counts-on-a-node-that-reboots.md). It now asserts that refusal, and gives the flag. The rest is unchanged. | Not yet reviewed. |
+| `of_two_revocations_at_once_only_one_is_carried_out…` | It expected one of two to be taken beside a node that was down, where both are now refused. It has three nodes that all run, so that either may go but not both, and expects the same answers. | Not yet reviewed. |

@@ -1,8 +1,8 @@
-# H1191: a revocation counts on a node that reboots
+# H1191: a revocation counted on a node that rebooted
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -14,14 +14,16 @@ One of a volume's nodes lost power, and within 30 s a second was revoked with no
 
 ## Cause
 
-`Judge::keeps_a_quorum` (`control/src/nodes/judge.rs`) counts a voter that is down as sure to vote again. After a reboot it must first check with each other voter, and the revoked one never answers.
+`Judge::keeps_a_quorum` counted a voter that is down as sure to vote again. After a reboot it must first check with each other voter, and the revoked one never answers.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+That of [L1270](L1270-a-revocation-just-after-a-write-off.md): only the members that answer count, and none may be in doubt.
 
-Answer 503 while the quorum that is left needs a voter that is down.
+## What it cost
 
-## Test
+See [L1270](L1270-a-revocation-just-after-a-write-off.md).
 
-The case [`revocation_counts_a_node_that_reboots`](../../crates/baton/tests/cases/revocation_counts_a_node_that_reboots.sh) is expected to fail.
+## Tests
+
+`a_revocation_does_not_count_on_the_vote_of_a_node_that_is_down`, and the case [`revocation_counts_a_node_that_reboots`](../../crates/baton/tests/cases/revocation_counts_a_node_that_reboots.sh).

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. Its sibling H1191 is open.
+Fixed. The rule of [L1270](L1270-a-revocation-just-after-a-write-off.md) has replaced this fix.
 
 ## Who found it
 

@@ -313,8 +313,7 @@ impl Controller {
         let past_migrations = PastMigrations::new(&upkeep, &catalog);
         let drains = Drains::new(&catalog, &links, &fleet);
         let lost_disks = LostDisks::new(&catalog, &targets, &fleet, &registrar, &stakes);
-        let losses =
-            Losses::new(&catalog, &links, &targets, &fleet, &versions, &stakes, &write_offs);
+        let losses = Losses::new(&catalog, &links, &targets, &fleet, &versions, &stakes);
         let approvals = Approvals::new(&catalog, &write_offs, &stakes, &drives, &losses);
         let drive_additions =
             DriveAdditions::new(&catalog, &registrar, &drives, &losses, &versions);

@@ -204,6 +204,12 @@ impl Others {
         self.served = Some(Bar { salvages: state.salvages(), entry: state.applied });
     }
 
+    /// Whether a voter has yet to make good what it may have forgotten in a reboot.
+    pub fn has_voter_in_doubt(&self) -> bool {
+        let voters = latest(self.found()).map_or(&[][..], |it| &it.voters);
+        members(self.found()).any(|it| voters.contains(&it.id) && it.is_in_doubt)
+    }
+
     /// Whether a voter runs, and is sure to have forgotten nothing.
     pub fn has_sure_voter(&self) -> bool {
         let voters = latest(self.found()).map_or(&[][..], |it| &it.voters);

@@ -108,7 +108,9 @@ cases! {
     #[ignore = "needs QEMU 10"] paused_guest_cannot_be_loaded { known_bug!("H1180" fails with "can't be loaded"); }
     #[ignore = "a guest"] finish_does_not_wake_the_guest {}
     #[ignore = "it writes 700 MiB"] revocation_counts_a_dead_drive {}
-    #[ignore = "slow"] revocation_counts_a_node_that_reboots { known_bug!("H1191" fails with "waits for the revoked node"); }
+    #[ignore = "slow"] revocation_counts_a_node_that_reboots {}
+    #[ignore = "it writes 700 MiB"] revocation_just_after_a_write_off {}
+    #[ignore = "it writes 700 MiB"] revocation_beside_a_stopped_asker {}
     #[ignore = "a guest"] plugged_leftover_passes_for_a_switch {}
     #[ignore = "needs QEMU 10"] paused_guest_is_saved_and_then_refused {}
     #[ignore = "slow"] two_machines_share_a_generation {}

@@ -159,6 +159,22 @@ fn a_revocation_does_not_count_on_the_vote_of_a_node_that_waits_for_a_write_off(
     with_a_write_off_that_waits().0.baton("cert revoke node n2").failed(4, "could not go on");
 }
 
+/// L1271, H1191.
+#[test]
+fn a_revocation_does_not_count_on_the_vote_of_a_node_that_is_down() {
+    let cluster = TestCluster::adjusted(&Shape::default(), |cluster| {
+        // No voter is demoted.
+        for node in ["n1", "n2", "n3"] {
+            configure(cluster, node, |it| it.trust_flushes = true);
+        }
+    });
+    let uri = &cluster.api.vm("vm", "h1", &["db"], GIB).exports["db"];
+    kill(&cluster, &["n3"]);
+    write(uri, 7);
+    cluster.baton("cert revoke node n2").failed(4, "could not go on");
+    write(uri, 8);
+}
+
 /// W947.
 #[test]
 fn a_revoked_node_is_not_counted_among_the_three_that_a_removal_must_leave() {

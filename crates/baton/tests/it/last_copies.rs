@@ -39,7 +39,9 @@ fn the_second_of_a_writes_two_copies_is_not_revoked_unasked() {
     {
         cluster.baton(&format!("node drain {spare}")).ok();
     }
-    cluster.baton(&format!("cert revoke node {first}")).ok();
+    // The volume would then need the vote of the third, which is down.
+    cluster.baton(&format!("cert revoke node {first}")).failed(4, FLAG);
+    cluster.baton(&format!("cert revoke node {first} {FLAG}")).ok();
     let revoke = |flag| cluster.baton(&format!("cert revoke node {second} {flag}"));
     revoke("").failed(4, FLAG);
     cluster.revive(&third);
@@ -52,9 +54,12 @@ fn the_second_of_a_writes_two_copies_is_not_revoked_unasked() {
 
 #[test]
 fn of_two_revocations_at_once_only_one_is_carried_out_if_a_volume_needs_either() {
-    let (cluster, _, [first, second, _]) = written_beside_an_absent_node();
+    // No node is spare, so no rebuild lets the second go too.
+    let cluster = TestCluster::start();
+    write(&cluster.api.vm("vm", "h1", &["db"], GIB).exports["db"], 7);
+    cluster.api.wait_healthy("db");
     let mut answers = thread::scope(|scope| {
-        let calls = [first, second].map(|name| {
+        let calls = ["n1", "n2"].map(|name| {
             let (api, body) = (&cluster.api, json!({ "role": "node", "name": name }));
             scope.spawn(move || api.post("revocations", body).status)
         });

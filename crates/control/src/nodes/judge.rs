@@ -133,7 +133,6 @@ pub struct Judge<'a, R> {
     node: NodeId,
     loss: Loss<'a>,
     exempt: BTreeSet<VolumeId>,
-    voteless: BTreeSet<NodeId>,
     patience: Duration,
 }
 
@@ -164,18 +163,12 @@ impl<'a, R: Records> Judge<'a, R> {
         node: NodeId,
         loss: Loss<'a>,
     ) -> Self {
-        let (exempt, voteless) = Default::default();
-        Self { links, fleet, records, node, loss, exempt, voteless, patience: SILENCE }
+        Self { links, fleet, records, node, loss, exempt: BTreeSet::new(), patience: SILENCE }
     }
 
     /// The node has no voter of these volumes.
     pub fn but_for(self, exempt: BTreeSet<VolumeId>) -> Self {
         Self { exempt, ..self }
-    }
-
-    /// These nodes can't start without a write-off that may end their votes.
-    pub fn without_votes_of(self, voteless: BTreeSet<NodeId>) -> Self {
-        Self { voteless, ..self }
     }
 
     /// How long a volume's target is given to answer.
@@ -285,23 +278,26 @@ impl<'a, R: Records> Judge<'a, R> {
         }
     }
 
+    /// Only members that answer count. A silent one may be back with a blank drive, or after a reboot.
     async fn keeps_a_quorum(
         &self,
         volume: VolumeId,
         Findings { others, answers, .. }: &Findings,
         witnesses: &Witnesses,
     ) -> bool {
+        // A voter that has rebooted needs an answer from each other one, which a revoked node never gives.
+        if matches!(self.loss, Loss::Node) && others.has_voter_in_doubt() {
+            return false;
+        }
         if others.have_all_voters_but(self.node) {
             return true;
         }
         let Some(log) = self.latest_log(volume, others).await else { return false };
         others.keep_a_quorum(&log, |member: &Member| {
             witnesses.staying.get(&member.shard) == Some(&member.disk)
-                && !self.voteless.contains(&member.shard.node)
                 // Any member can set up a founder that has missed the creation.
-                && answers.get(&member.shard).is_none_or(|has_copy| {
-                    !has_copy && log.state.founding_run(member.id).is_some()
-                })
+                && answers.get(&member.shard) == Some(&false)
+                && log.state.founding_run(member.id).is_some()
         })
     }
 

@@ -14,7 +14,7 @@ use futures_util::future::join_all;
 use crate::catalog::Catalog;
 use crate::catalog::rows::Node;
 use crate::failure::{Failure, Result, known};
-use crate::members::{Fleet, Links, Targets, Versions, WriteOffs};
+use crate::members::{Fleet, Links, Targets, Versions};
 use crate::nodes::judge::{Judge, Loss, Records};
 use crate::nodes::stakes::{ASKED_AT_ONCE, Stake, Stakes};
 use crate::part::part;
@@ -31,16 +31,12 @@ part! {
         fleet: Arc<Fleet>,
         versions: Arc<Versions>,
         stakes: Arc<Stakes>,
-        write_offs: Arc<WriteOffs>,
     }
 }
 
 impl Losses {
     pub fn judge<'a>(&'a self, node: NodeId, loss: Loss<'a>) -> Judge<'a, Self> {
-        let wanted = self.write_offs.all().into_iter().filter(|it| it.write_off.may_cost_votes);
-        // Write-offs are approved one at a time, and those that wait must not bar each other.
-        let voteless = wanted.filter(|_| matches!(loss, Loss::Node)).map(|it| it.from.node);
-        Judge::new(&self.links, &self.fleet, self, node, loss).without_votes_of(voteless.collect())
+        Judge::new(&self.links, &self.fleet, self, node, loss)
     }
 
     pub fn evidence_for(&self, cause: u64) -> Evidence {

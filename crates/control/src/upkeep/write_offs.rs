@@ -121,8 +121,7 @@ mod tests {
         let drives = Drives::new(&catalog, &links, &fleet, &write_offs);
         let version = baton_daemon::ClusterVersion::new(Version::NEWEST, Vec::new());
         let versions = Versions::new("c1", version, catalog.clone(), links.clone(), fleet.clone());
-        let losses =
-            Losses::new(&catalog, &links, &targets, &fleet, &versions.into(), &stakes, &write_offs);
+        let losses = Losses::new(&catalog, &links, &targets, &fleet, &versions.into(), &stakes);
         let approvals = Approvals::new(&catalog, &write_offs, &stakes, &drives, &losses);
         let mut join = catalog.transaction();
         let row = serde_json::json!({
