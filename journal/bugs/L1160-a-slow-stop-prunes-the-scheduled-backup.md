@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed for a stop. By reading, the backup that a restart makes due still counts as a scheduled one, and so does one after a disk is unplugged and at once deleted.
+Fixed. The fix of [L1272](L1272-a-slow-detach-prunes-the-scheduled-backup.md) covers a restart too, and any change of disks.
 
 ## Who found it
 

@@ -60,6 +60,9 @@ pub struct BackupJob {
     /// The VM's volumes that are detached, and that this backup must have. Only the answer to a claim has them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub volumes: Vec<String>,
+    /// This period has had its backup, which this one must not push out. Only the answer to a claim says so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub extra: bool,
     /// Why the last try failed.
     pub error: Option<String>,
 }

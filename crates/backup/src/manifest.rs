@@ -42,7 +42,7 @@ pub struct Manifest {
     /// Volumes that the VM had when it was made, but that neither its snapshot nor the last backup has.
     #[serde(default)]
     pub never_included: Vec<String>,
-    /// A schedule has made it after the VM had stopped, or given up a disk. Release 0.4.0 did not record that.
+    /// A schedule has made it for a stop, a restart or a change of disks. Release 0.4.0 did not record that.
     #[serde(default)]
     pub(crate) is_after_stop: bool,
     /// The volumes that its VM ran without, and that still belonged to it.

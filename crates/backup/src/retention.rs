@@ -80,7 +80,9 @@ impl Vm {
             let into = if is_dropped(series, &all, &manifests) { &mut spared } else { &mut kept };
             let backups = || series.keys().map(|&rank| &manifests[rank]);
             // A VM is often stopped because it has gone wrong, so that backup pushes out no scheduled one.
-            let scheduled = backups().filter(|it| !it.is_after_stop).map(|it| it.id);
+            // A disk that is plugged in has no scheduled one until the next period, so its first stands in.
+            let is_scheduled = |(at, it): &(usize, &Manifest)| *at == 0 || !it.is_after_stop;
+            let scheduled = backups().enumerate().filter(is_scheduled).map(|(_, it)| it.id);
             for ids in [Vec::from_iter(backups().map(|it| it.id)), scheduled.collect()] {
                 into.extend(kept_by_rules(&ids, keep));
             }

@@ -37,7 +37,7 @@ pub struct NewBackup {
     pub left_out: Vec<String>,
     /// See [`Manifest::never_included`].
     pub never_included: Vec<String>,
-    /// A schedule makes it because the VM has stopped.
+    /// A schedule makes it for a stop, a restart or a change of disks.
     pub is_after_stop: bool,
     /// See [`Manifest::unplugged`].
     pub unplugged: BTreeMap<String, crate::Unplugged>,

@@ -46,9 +46,9 @@ pub struct Create {
     /// Begin a new repository, though this cluster has made backups to one in that place
     #[arg(long)]
     pub new_repository: bool,
-    /// If a schedule asks for it: whether the VM has stopped.
+    /// If a schedule asks for it: whether it is one more than the period's, as after a stop.
     #[arg(skip)]
-    pub has_stopped: Option<bool>,
+    pub is_extra: Option<bool>,
 }
 
 /// What the repository had before the snapshot was taken.
@@ -237,9 +237,7 @@ impl Create {
                 disks,
                 left_out,
                 never_included,
-                is_after_stop: self
-                    .has_stopped
-                    .is_some_and(|it| it || members.has_newly_unplugged()),
+                is_after_stop: self.is_extra.is_some_and(|it| it || members.has_newly_unplugged()),
                 unplugged: members.unplugged(&snapshot.created),
                 evidence,
             };

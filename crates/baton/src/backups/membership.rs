@@ -43,7 +43,7 @@ impl Members {
         job: Option<&BackupJob>,
     ) -> Result<Self, Error> {
         let (name, owed) = (vm.name(), job.map_or(&[][..], |it| &it.volumes));
-        let attached = match (api.attachment(name).await, job) {
+        let mut attached = match (api.attachment(name).await, job) {
             (Err(error), None) if error.code() == Some(Code::NotFound) => {
                 return Self::of_one_volume(api, name, history).await;
             }
@@ -52,7 +52,15 @@ impl Members {
             }
             (attachment, _) => attachment?.volumes,
         };
-        let (cluster, is_running) = (cluster_id(api).await?, !attached.is_empty());
+        let cluster = cluster_id(api).await?;
+        if job.is_some_and(|it| it.stopped) && !attached.is_empty() && !owed.is_empty() {
+            // What runs under a stopped VM's name is another VM, unless it has one of that one's volumes.
+            let last = last_backup(api, vm, history, &cluster, owed).await?;
+            if !last.iter().flat_map(volumes_of).chain(owed).any(|it| attached.contains(it)) {
+                attached.clear();
+            }
+        }
+        let is_running = !attached.is_empty();
         let present = [&attached[..], owed].concat();
         let last = last_backup(api, vm, history, &cluster, &present).await?;
         let mut names = Vec::from_iter(last.iter().flat_map(volumes_of).cloned());

@@ -193,7 +193,7 @@ impl Worker<'_> {
             supersedes: Vec::new(),
             full: false,
             new_repository: false,
-            has_stopped: Some(job.stopped),
+            is_extra: Some(job.stopped || job.extra),
         };
         let backup = create.back_up(self.api, vm, Some(job), damage.clone(), interruptions).await;
         // Each kind of bucket has its own way to say that it is full.

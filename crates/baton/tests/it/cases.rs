@@ -91,6 +91,10 @@ cases! {
     #[ignore = "it waits for set times"] rebuild_after_a_moved_disk {}
     #[ignore = "it waits for set times"] deleted_former_disk_cancels_a_backup {}
     #[ignore = "slow"] last_backup_gives_up_on_a_disk {}
+    #[ignore = "slow"] slow_detach_prunes_the_scheduled_backup {}
+    #[ignore = "slow"] salvage_cancels_a_last_backup {}
+    #[ignore = "it waits for set times"] unplug_just_before_a_stop {}
+    #[ignore = "it waits for set times"] namesake_cancels_a_last_backup {}
     #[ignore = "it waits for set times"] former_disk_stops_a_standby { known_bug!("H1164" fails with "the standby has stopped"); }
     #[ignore = "slow"] force_shuts_out_a_full_machine { known_bug!("H1140" fails with "and a write gets"); }
     #[ignore = "slow"] worker_keeps_its_first_ca { known_bug!("H1145" fails with "no backup in"); }

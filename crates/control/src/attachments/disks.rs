@@ -15,7 +15,7 @@ use baton_proto::admin::Export;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{
     ConnectionsLabel, FrontEnd, Generation, GrantLabel, Label, Outcome, Record, Since, Version,
-    checksum,
+    VolumeId, checksum,
 };
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::timeout;
@@ -235,7 +235,10 @@ impl Disks {
         if was_settled {
             return Ok((attachment, joined));
         }
-        self.settle_leaving(&mut transaction, &attachment, leaving, subject).await?;
+        let heirs = self.settle_leaving(&mut transaction, &attachment, leaving, subject).await?;
+        let version = self.versions.in_force();
+        schedules::note_disks(&self.catalog, &mut transaction, &attachment, &heirs, version)
+            .await?;
         match attachment.disks.is_empty() {
             true => transaction.delete(&attachment),
             false => transaction.put(&attachment),
@@ -309,9 +312,6 @@ impl Disks {
                 disk.stage = DiskStage::Exported { socket: socket.clone() };
             }
         }
-        if !growing.is_empty() {
-            schedules::note_run(&self.catalog, transaction, attachment).await?;
-        }
         Ok(())
     }
 
@@ -337,13 +337,14 @@ impl Disks {
         if offered.contains(&Outcome::Fenced) { Ok(offered) } else { try_join_all(claims).await }
     }
 
+    /// Returns the volumes that a salvage had replaced, each with the successor that is now the VM's.
     async fn settle_leaving(
         &self,
         transaction: &mut Transaction,
         attachment: &Attachment,
         disks: Vec<Disk>,
         subject: Subject,
-    ) -> Result<()> {
+    ) -> Result<Vec<(VolumeId, VolumeId)>> {
         let over = &generations(&disks) - &generations(&attachment.disks);
         let mut over: Vec<_> =
             over.into_iter().map(|generation| grant(&attachment.host, generation)).collect();
@@ -378,9 +379,12 @@ impl Disks {
             transaction.delete(&Exported { grant, attachment: attachment.name.clone() });
         }
         let is_vm = !is_aside && !baton_api::is_scaffolding(&attachment.name);
+        let mut heirs = Vec::new();
         for ((mut volume, mut disk), is_fenced) in leaving.into_iter().zip(fenced) {
             if is_vm && self.versions.in_force() >= Version::LAST_BACKUPS {
                 volume.last_vm = Since(Some(attachment.name.clone()));
+                let heir = stopped::pass_on_at_leaving(transaction, &volume).await?;
+                heirs.extend(heir.map(|heir| (volume.id, heir)));
             }
             if !is_fenced {
                 let grant = grant(&attachment.host, disk.generation);
@@ -409,7 +413,7 @@ impl Disks {
             volume.owner_changes = disk.owner_changes;
             transaction.put(&volume);
         }
-        Ok(())
+        Ok(heirs)
     }
 
     /// Says whether the fence is committed, which it must be unless the caller can go on without it.

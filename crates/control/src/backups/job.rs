@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_api::{self as api, BACKUP_CLAIM_S, BackupReport, BackupSchedule};
-use baton_proto::{Since, VolumeId};
+use baton_proto::{Since, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::TEXT_CHARS_MAX;
@@ -18,6 +18,8 @@ const STOPPED_RETRY_MS_MAX: u64 = 15 * 1000;
 const SKEW_MS_MAX: u64 = 60 * 1000;
 /// A detached VM's job is kept for this long, or for two periods if that is longer.
 const REST_MS_MIN: u64 = 35 * 24 * 60 * 60 * 1000;
+/// This bounds the size of a row. The earliest are dropped.
+const NAMESAKES_MAX: usize = 32;
 
 /// The catalog has one for each VM that a schedule covers, or did until a recent detach.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,6 +47,11 @@ pub struct Job {
     /// The volumes that the VM was last seen to run with. Empty if they are not known.
     #[serde(default)]
     attached: Since<22, BTreeSet<VolumeId>>,
+    /// When the last good backup began that was the first of its period.
+    #[serde(default)]
+    regular_ms: Since<22, Option<u64>>,
+    #[serde(default)]
+    namesakes: Since<22, Namesakes>,
 }
 
 /// How far the backup of a detached VM's last writes has come.
@@ -62,6 +69,17 @@ struct Claim {
     /// Zero if the VM has gained or lost a volume since, whose writes this backup may lack.
     began_ms: u64,
     renewed_ms: u64,
+    /// It is for the last backup of the first of the job's namesakes.
+    #[serde(default)]
+    is_namesakes: Since<22, bool>,
+}
+
+/// Earlier VMs of the job's name that are still owed their last backups. They take turns with the present one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Namesakes {
+    /// The volumes of each.
+    owed: Vec<BTreeSet<VolumeId>>,
+    failure: Option<(u64, String)>,
 }
 
 impl Job {
@@ -78,6 +96,8 @@ impl Job {
             rests_since_ms: Since::default(),
             stop: Since::default(),
             attached: Since::default(),
+            regular_ms: Since::default(),
+            namesakes: Since::default(),
         }
     }
 
@@ -121,6 +141,16 @@ impl Job {
         self.volumes.0.remove(&id);
     }
 
+    /// For a volume that a salvage has replaced.
+    pub fn replace_volume(&mut self, old: VolumeId, new: VolumeId) {
+        let own = [&mut self.volumes.0, &mut self.attached.0];
+        for volumes in own.into_iter().chain(&mut self.namesakes.0.owed) {
+            if volumes.remove(&old) {
+                volumes.insert(new);
+            }
+        }
+    }
+
     pub fn set_attached(&mut self, volumes: BTreeSet<VolumeId>) {
         self.attached.0 = volumes;
     }
@@ -135,19 +165,67 @@ impl Job {
         left.is_empty() || at_stop.iter().any(|id| !left.contains_key(id))
     }
 
-    /// Only its volumes tell a VM that comes back from a new one of that name.
-    pub fn is_of_a_namesake(&self, volumes: &BTreeSet<VolumeId>) -> bool {
+    /// The job for a VM of its name that runs with these volumes. Only they tell a VM that comes back from
+    /// a new one, which takes over nothing but the last backups that are owed.
+    pub fn for_run_with(
+        mut self,
+        volumes: &BTreeSet<VolumeId>,
+        version: Version,
+        now_ms: u64,
+    ) -> Option<Self> {
         let was_away = self.is_resting() || self.is_stopped();
-        was_away && !self.volumes.0.is_empty() && self.volumes.0.is_disjoint(volumes)
+        if !was_away || self.volumes.0.is_empty() || !self.volumes.0.is_disjoint(volumes) {
+            return Some(self);
+        }
+        let owed = &mut self.namesakes.0.owed;
+        owed.extend(self.stop.0.is_some_and(|it| it != Stop::Made).then_some(self.volumes.0));
+        owed.drain(..owed.len().saturating_sub(NAMESAKES_MAX));
+        (!owed.is_empty() && version >= Version::LAST_VM_LABELS).then(|| Self {
+            claim: self.claim.map(|claim| Claim { began_ms: 0, ..claim }),
+            namesakes: self.namesakes,
+            ..Self::new(&self.attachment, &self.schedule, now_ms)
+        })
     }
 
-    /// Notes that its VM is detached. Returns whether the last writes have yet to be backed up.
+    /// The volumes of each earlier VM of this name that is still owed its last backup.
+    pub fn namesakes(&self) -> &[BTreeSet<VolumeId>] {
+        &self.namesakes.0.owed
+    }
+
+    /// Those of the namesake whose backup has been claimed.
+    pub fn claimed_namesake(&self) -> Option<&BTreeSet<VolumeId>> {
+        self.claim.as_ref().filter(|it| it.is_namesakes.0).and(self.namesakes().first())
+    }
+
+    pub fn forget_namesake(&mut self, volumes: &BTreeSet<VolumeId>) {
+        if self.claimed_namesake() == Some(volumes) {
+            self.claim.iter_mut().for_each(|claim| claim.began_ms = 0);
+        }
+        self.namesakes.0.owed.retain(|it| it != volumes);
+        self.namesakes.0.failure = None;
+    }
+
+    /// For a VM that is gone. The job becomes its latest namesake's, if it has one.
+    pub fn pass_back(&self, now_ms: u64) -> Option<Self> {
+        let mut namesakes = self.namesakes.clone();
+        Some(Self {
+            volumes: Since(namesakes.0.owed.pop()?),
+            namesakes,
+            claim: self.claim.clone().map(|claim| Claim { began_ms: 0, ..claim }),
+            stop: Since(Some(Stop::Owed)),
+            ..Self::new(&self.attachment, &self.schedule, now_ms)
+        })
+    }
+
+    /// Notes that its VM is detached. Returns whether any last writes have yet to be backed up.
     pub fn stop(&mut self) -> bool {
         if self.stop.0.is_none() {
             // A try may have failed for the detach itself.
             self.failure = None;
         }
-        !self.is_resting() && *self.stop.0.get_or_insert(Stop::Owed) != Stop::Made
+        !self.is_resting()
+            && (*self.stop.0.get_or_insert(Stop::Owed) != Stop::Made
+                || !self.namesakes().is_empty())
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -158,6 +236,7 @@ impl Job {
     pub fn rest(&mut self, now_ms: u64) {
         self.rests_since_ms.0.get_or_insert(now_ms);
         (self.claim, self.failure, self.stop.0) = (None, None, None);
+        self.namesakes = Since::default();
     }
 
     pub fn wake(&mut self, now_ms: u64) {
@@ -186,22 +265,45 @@ impl Job {
         1000 * u64::from(self.schedule.every_s.max(1))
     }
 
-    /// The first is due at once, also after a rest, and so is the last. After that each VM has its own moment in the
-    /// period, which its name picks, so that a fleet's backups spread evenly.
-    pub fn due_ms(&self, now_ms: u64) -> u64 {
+    /// Each VM has its own moment in the period, which its name picks, so that a fleet's backups spread evenly.
+    fn moment_after(&self, at_ms: u64) -> u64 {
         let period = self.period_ms();
         let sum = blake3::hash(self.attachment.as_bytes());
         let phase =
             u64::from_le_bytes(*sum.as_bytes().first_chunk().expect("it is longer")) % period;
+        at_ms + period - (at_ms + phase) % period
+    }
+
+    pub fn due_ms(&self, now_ms: u64) -> u64 {
+        self.own_due_ms(now_ms).min(self.namesake_due_ms(now_ms).unwrap_or(u64::MAX))
+    }
+
+    /// The first is due at once, also after a rest, and so is the last.
+    fn own_due_ms(&self, now_ms: u64) -> u64 {
         let planned = match self.last_ms.filter(|&last| last >= self.since_ms) {
             Some(last) if self.stop.0.is_some_and(|it| it != Stop::Made) => last.min(now_ms),
-            Some(last) if !self.is_future(last, now_ms) => last + period - (last + phase) % period,
+            Some(last) if !self.is_future(last, now_ms) => self.moment_after(last),
             _ => self.since_ms.min(now_ms),
         };
-        let failure = self.failure.as_ref().filter(|(at, _)| !self.is_future(*at, now_ms));
         let pause_max = if self.is_stopped() { STOPPED_RETRY_MS_MAX } else { RETRY_MS_MAX };
-        let retry = failure.map_or(0, |(at, _)| at + pause_max.min(period / 8));
-        planned.max(retry)
+        planned.max(self.retry_ms(self.failure.as_ref(), pause_max, now_ms))
+    }
+
+    fn namesake_due_ms(&self, now_ms: u64) -> Option<u64> {
+        let Namesakes { owed, failure } = &self.namesakes.0;
+        let retry = self.retry_ms(failure.as_ref(), STOPPED_RETRY_MS_MAX, now_ms);
+        (!owed.is_empty()).then(|| self.since_ms.min(now_ms).max(retry))
+    }
+
+    fn retry_ms(&self, failure: Option<&(u64, String)>, pause_max: u64, now_ms: u64) -> u64 {
+        let failure = failure.filter(|(at, _)| !self.is_future(*at, now_ms));
+        failure.map_or(0, |(at, _)| at + pause_max.min(self.period_ms() / 8))
+    }
+
+    /// Whether this period has had its backup, so that only a start or a change of disks can make another due.
+    pub fn has_had_regular(&self, now_ms: u64) -> bool {
+        let last = self.regular_ms.0.or(self.last_ms).filter(|it| !self.is_future(*it, now_ms));
+        last.is_some_and(|last| now_ms < self.moment_after(last))
     }
 
     pub fn is_free_and_due(&self, now_ms: u64) -> bool {
@@ -219,18 +321,26 @@ impl Job {
     }
 
     pub fn error(&self) -> Option<&str> {
-        self.failure.as_ref().map(|(_, error)| &**error)
+        self.failure.as_ref().or(self.namesakes.0.failure.as_ref()).map(|(_, error)| &**error)
     }
 
     /// Takes or renews the claim, if that worker may have it.
     pub fn claim(&mut self, worker: &str, now_ms: u64) -> bool {
         let is_free = self.is_free_and_due(now_ms);
+        // A namesake whose backup keeps failing must not hold up the present VM's.
+        let is_namesakes = self
+            .namesake_due_ms(now_ms)
+            .is_some_and(|due| due <= now_ms.min(self.own_due_ms(now_ms)));
         match &mut self.claim {
             Some(claim) if claim.worker == worker => claim.renewed_ms = now_ms,
             claim if is_free => {
-                *claim =
-                    Some(Claim { worker: worker.into(), began_ms: now_ms, renewed_ms: now_ms });
-                self.stop.0 = self.stop.0.map(|_| Stop::Claimed);
+                *claim = Some(Claim {
+                    worker: worker.into(),
+                    began_ms: now_ms,
+                    renewed_ms: now_ms,
+                    is_namesakes: Since(is_namesakes),
+                });
+                self.stop.0 = self.stop.0.map(|it| if is_namesakes { it } else { Stop::Claimed });
             }
             _ => return false,
         }
@@ -240,19 +350,39 @@ impl Job {
     /// Only the word of the worker that has the claim counts.
     pub fn report(&mut self, report: &BackupReport, now_ms: u64) {
         let Some(claim) = self.claim.take_if(|claim| claim.worker == report.worker) else { return };
-        if report.made && claim.began_ms > 0 {
+        let error = report.error.as_deref().or((!report.made).then_some("its worker gave it up"));
+        // A bucket has a say in it, and terminals show it.
+        let error = error.map(|error| error.replace(char::is_control, " "));
+        let failure = error.map(|error| (now_ms, error.chars().take(TEXT_CHARS_MAX).collect()));
+        // A try may have failed because the VM's disks came or went, and must not delay the next.
+        let (is_made, failure) =
+            (report.made && claim.began_ms > 0, failure.filter(|_| claim.began_ms > 0));
+        if claim.is_namesakes.0 {
+            let owed = &mut self.namesakes.0.owed;
+            if claim.began_ms > 0 && !owed.is_empty() {
+                let volumes = owed.remove(0);
+                owed.extend((!is_made).then_some(volumes));
+            }
+            self.namesakes.0.failure = failure.filter(|_| !is_made);
+            if report.made {
+                // The newest backup under this name must be the present VM's.
+                self.since_ms = self.since_ms.max(self.last_ms.map_or(0, |last| last + 1));
+                self.stop.0 = self.stop.0.map(|_| Stop::Owed);
+            }
+            return;
+        }
+        if is_made {
+            let is_extra =
+                self.stop.0 == Some(Stop::Claimed) || self.has_had_regular(claim.began_ms);
+            self.regular_ms.0 =
+                if is_extra { self.regular_ms.0.or(self.last_ms) } else { Some(claim.began_ms) };
             self.since_ms = self.since_ms.min(claim.began_ms);
             self.last_ms = Some(claim.began_ms);
             if self.stop.0 == Some(Stop::Claimed) {
                 self.stop.0 = Some(Stop::Made);
             }
         }
-        let error = report.error.as_deref().or((!report.made).then_some("its worker gave it up"));
-        // A try may have failed because the VM's disks came or went, and must not delay the next.
-        let error = error.filter(|_| claim.began_ms > 0 && self.stop.0 != Some(Stop::Owed));
-        // A bucket has a say in it, and terminals show it.
-        let error = error.map(|error| error.replace(char::is_control, " "));
-        self.failure = error.map(|error| (now_ms, error.chars().take(TEXT_CHARS_MAX).collect()));
+        self.failure = failure.filter(|_| self.stop.0 != Some(Stop::Owed));
     }
 
     pub fn shown(&self, now_ms: u64) -> api::BackupJob {
@@ -272,6 +402,7 @@ impl Job {
             worker: self.worker(now_ms).map(String::from),
             stopped: self.is_stopped(),
             volumes: Vec::new(),
+            extra: false,
             error: self.error().map(String::from),
         }
     }
@@ -352,6 +483,47 @@ mod tests {
         assert!(!job.is_gone_with(&left) && job.is_gone_with::<()>(&BTreeMap::new()));
         job.set_attached(job.volumes().clone());
         assert!(job.is_gone_with(&left));
+    }
+
+    /// L1160, L1272.
+    #[test]
+    fn only_the_first_backup_of_a_period_is_regular_whatever_makes_others_due() {
+        let mut job = daily("vm");
+        let start = job.moment_after(0);
+        job.set_volumes([VolumeId(1)].into());
+        let back_up = |job: &mut Job, now| {
+            assert!(job.claim("w", now));
+            let is_regular = !job.has_had_regular(now);
+            job.report(&report("w", true), now);
+            is_regular
+        };
+        assert!(back_up(&mut job, start));
+        job.set_volumes([VolumeId(1), VolumeId(2)].into());
+        assert!(!back_up(&mut job, start + HOUR));
+        job.stop();
+        job.wake(start + 2 * HOUR);
+        assert!(!back_up(&mut job, start + 2 * HOUR));
+        assert!(back_up(&mut job, start + 24 * HOUR));
+    }
+
+    /// L1279.
+    #[test]
+    fn a_namesakes_last_backup_holds_up_no_other_and_never_stays_the_newest() {
+        let [old, new] = [1, 2].map(|id| BTreeSet::from([VolumeId(id)]));
+        let mut job = daily("vm");
+        job.set_volumes(old.clone());
+        job.stop();
+        let mut job = job.for_run_with(&new, Version::NEWEST, 1).unwrap();
+        job.set_volumes(new);
+        assert_eq!(job.pass_back(1).unwrap().volumes(), &old);
+        for (now, is_olds, made) in
+            [(2, true, false), (3, false, true), (60_000, true, true), (60_001, false, true)]
+        {
+            assert!(job.claim("w", now));
+            assert_eq!(job.claimed_namesake(), is_olds.then_some(&old));
+            job.report(&report("w", made), now);
+        }
+        assert!(!job.is_free_and_due(60_002) && job.error().is_none());
     }
 
     /// L414.

@@ -15,9 +15,9 @@ use tokio::time::timeout;
 
 use super::deposits::Deposits;
 use super::job::Job;
-use super::stopped::{self, detached_volumes, is_set_aside};
+use super::stopped::{self, detached_among, detached_volumes, is_set_aside};
 use super::{PAUSE_MAX, check_repository, pause_after, v19};
-use crate::catalog::rows::{Attachment, DiskStage, Snapshot, now_ms};
+use crate::catalog::rows::{Attachment, Disk, DiskStage, Snapshot, now_ms};
 use crate::catalog::{Catalog, Row, Transaction};
 use crate::failure::{Failure, Result, check_name, known};
 use crate::intent::{Caller, Intent, draw_id};
@@ -180,11 +180,18 @@ impl Schedules {
         let (job, is_granted) =
             self.change(vm, |job| is_ready && job.claim(worker, now_ms())).await?;
         let row: Job = self.catalog.known("backup-job", vm).await?;
-        let volumes = detached_volumes(&self.catalog, &row).await?;
-        if !is_granted || job.stopped && row.is_gone_with(&volumes) {
+        let namesake = row.claimed_namesake();
+        let volumes =
+            detached_among(&self.catalog, &row, namesake.unwrap_or(row.volumes())).await?;
+        if !is_granted || job.stopped && namesake.is_none() && row.is_gone_with(&volumes) {
             return Err(Failure::BackupNotDue(vm.to_owned()));
         }
-        Ok(BackupJob { volumes: volumes.into_values().map(|it| it.name).collect(), ..job })
+        Ok(BackupJob {
+            volumes: volumes.into_values().map(|it| it.name).collect(),
+            stopped: job.stopped || namesake.is_some(),
+            extra: row.has_had_regular(now_ms()),
+            ..job
+        })
     }
 
     /// A detached VM loses a volume that is deleted, or has been another's.
@@ -282,10 +289,11 @@ impl Schedules {
         let is_stale = |vm: &&String| {
             let (job, attachment) = (jobs.get(*vm), attachments.get(*vm));
             let [own, default] = [Some(vm.as_str()), None].map(|it| schedules.get(key(it)));
-            let volumes = attachment.and_then(volumes_of);
+            let volumes = attachment.and_then(|it| volumes_of(it, job));
             let life = if attachment.is_some() { Life::Attached } else { Life::Gone };
             // So `update` looks at each VM that has stopped, and sees whether its volumes are left.
             wanted(vm, job, own, default, life).as_ref() != job
+                || job.is_some_and(|job| !job.namesakes().is_empty())
                 || job.zip(volumes).is_some_and(|(job, volumes)| *job.volumes() != volumes)
         };
         let named = schedules.values().filter_map(|it| it.attachment.as_ref());
@@ -318,18 +326,30 @@ impl Schedules {
         // The job is read first, so that the commit fails if the VM is attached after that.
         let mut old = transaction.get::<Job>(vm).await?;
         let attachment = self.catalog.get::<Attachment>(vm).await?;
-        let mut is_attached = attachment.is_some();
+        let (mut is_attached, version) = (attachment.is_some(), self.versions.in_force());
+        let stored = old.clone();
         if let Some(away) = old.as_ref().filter(|job| job.is_resting() || job.is_stopped()) {
-            let has = attachment.as_ref().and_then(volumes_of);
+            let has = attachment.as_ref().and_then(|it| volumes_of(it, None));
             if is_attached && has.is_none() && away.is_stopped() {
                 // Its last backup is still owed, whether or not this attach succeeds.
                 return Ok(());
             }
             transaction.delete(away);
             is_attached = has.is_some();
-            old = old.filter(|job| !has.is_some_and(|has| job.is_of_a_namesake(&has)));
+            if let Some(has) = has {
+                old = old.and_then(|job| job.for_run_with(&has, version, now_ms()));
+            }
         }
-        let (version, mut left) = (self.versions.in_force(), None);
+        if let Some(job) = old.as_mut().filter(|job| !job.namesakes().is_empty()) {
+            self.follow_volumes(job).await?;
+            if !is_attached
+                && self.is_gone(job).await?
+                && let Some(earlier) = job.pass_back(now_ms())
+            {
+                *job = earlier;
+            }
+        }
+        let mut left = None;
         let life = match old.as_ref().filter(|job| !job.is_resting()) {
             _ if is_attached => Life::Attached,
             Some(job) if version >= Version::LAST_BACKUPS && !self.is_gone(job).await? => {
@@ -338,7 +358,7 @@ impl Schedules {
             _ => Life::Gone,
         };
         let mut new = wanted(vm, old.as_ref(), own.as_ref(), default.as_ref(), life);
-        if new == old && life == Life::Stopped {
+        if new == stored && life == Life::Stopped {
             return Ok(());
         }
         let mut settled = BTreeMap::new();
@@ -363,7 +383,7 @@ impl Schedules {
         }
         if let Some(job) = &mut new {
             self.follow_volumes(job).await?;
-            if life == Life::Attached && old.as_ref() == Some(job) {
+            if life == Life::Attached && stored.as_ref() == Some(job) {
                 return Ok(());
             }
             transaction.put(&*job);
@@ -389,7 +409,7 @@ impl Schedules {
             job.set_volumes(its.volume_ids().collect());
         }
         let attachment = self.catalog.get::<Attachment>(&job.attachment).await?;
-        if let Some(volumes) = attachment.as_ref().and_then(volumes_of) {
+        if let Some(volumes) = attachment.and_then(|it| volumes_of(&it, Some(job))) {
             job.set_volumes(volumes.clone());
             if self.versions.in_force() >= Version::LAST_VM_LABELS {
                 job.set_attached(volumes.clone());
@@ -399,6 +419,11 @@ impl Schedules {
                 if !found.is_some_and(|it| stopped::belongs_to(&it, &job.attachment)) {
                     job.forget_volume(id);
                 }
+            }
+        }
+        for volumes in job.namesakes().to_vec() {
+            if detached_among(&self.catalog, job, &volumes).await?.is_empty() {
+                job.forget_namesake(&volumes);
             }
         }
         Ok(())
@@ -453,21 +478,36 @@ impl Schedules {
     }
 }
 
-/// Makes or wakes a VM's job in the transaction that exports its new disks, since it may be detached
-/// before a survey sees it.
-pub async fn note_run(
+/// Brings a VM's job in line with its disks, in the commit in which they join or leave. A survey would
+/// miss whatever is over before the next. `heirs` has salvaged volumes that leave, with their successors.
+pub async fn note_disks(
     catalog: &Catalog,
     transaction: &mut Transaction,
     attachment: &Attachment,
+    heirs: &[(VolumeId, VolumeId)],
+    version: Version,
 ) -> Result<()> {
     let vm = attachment.name.as_str();
     // They are left unguarded, since a survey follows their changes.
     let schedules = catalog.transaction().get_each::<BackupSchedule>(&[vm, key(None)]).await?;
     let (own, default) = (schedules[0].as_ref(), schedules[1].as_ref());
-    let Some(volumes) = volumes_of(attachment).filter(|_| own.or(default).is_some()) else {
+    if own.or(default.filter(|_| stopped::is_vm(vm))).is_none() {
+        return Ok(());
+    }
+    let mut old = transaction.get::<Job>(vm).await?;
+    if let Some(job) = &mut old {
+        heirs.iter().for_each(|&(old, new)| job.replace_volume(old, new));
+    }
+    let Some(volumes) = volumes_of(attachment, old.as_ref()) else {
+        if let Some(mut job) = old.filter(|_| attachment.disks.is_empty()) {
+            if own.is_none() && version >= Version::LAST_BACKUPS {
+                job.stop();
+            }
+            transaction.put(&job);
+        }
         return Ok(());
     };
-    let old = transaction.get::<Job>(vm).await?.filter(|job| !job.is_of_a_namesake(&volumes));
+    let old = old.and_then(|job| job.for_run_with(&volumes, version, now_ms()));
     let new = wanted(vm, old.as_ref(), own, default, Life::Attached);
     // A survey ends a job in another repository, since that has snapshots to delete.
     let is_other = |new: &Job| {
@@ -526,10 +566,15 @@ pub fn without_id(schedule: BackupSchedule) -> BackupSchedule {
     BackupSchedule { id: Since(None), ..schedule }
 }
 
-/// `None` while all of its disks are joining or leaving.
-fn volumes_of(attachment: &Attachment) -> Option<BTreeSet<VolumeId>> {
-    let disks = attachment.disks.iter().filter(|it| matches!(it.stage, DiskStage::Exported { .. }));
-    Some(BTreeSet::from_iter(disks.map(|disk| disk.id))).filter(|it| !it.is_empty())
+/// `None` while all of its disks are joining or leaving. One that the job has is the VM's until it has
+/// left, since its last writes may still be landing.
+fn volumes_of(attachment: &Attachment, job: Option<&Job>) -> Option<BTreeSet<VolumeId>> {
+    let is_exported = |it: &Disk| matches!(it.stage, DiskStage::Exported { .. });
+    let is_leaving = |it: &Disk| {
+        it.stage == DiskStage::Leaving && job.is_some_and(|job| job.volumes().contains(&it.id))
+    };
+    let disks = attachment.disks.iter().filter(|it| is_exported(it) || is_leaving(it));
+    attachment.disks.iter().any(is_exported).then(|| disks.map(|disk| disk.id).collect())
 }
 
 /// A schedule's key in the catalog. That of the default is no VM's name.
@@ -546,6 +591,7 @@ mod tests {
     use serde_json::{from_value, json};
 
     use super::*;
+    use crate::attachments::disks::record_unsettled;
     use crate::catalog::rows::Volume;
     use crate::rig::Rig;
 
@@ -605,6 +651,100 @@ mod tests {
         attachments.attach(&from_value(new).unwrap()).await.unwrap();
         schedules.survey().await.unwrap();
         assert_eq!(schedules.claim("db", "w").await.unwrap().volumes, ["root"]);
+    }
+
+    /// The VM `db` has run with `root` and `data`, and has been backed up.
+    async fn with_a_vm() -> Rig {
+        let rig = Rig::new().await;
+        let default = json!({ "repository": "/r", "every_s": 86_400 });
+        let mut transaction = rig.catalog.transaction();
+        transaction.put::<BackupSchedule>(&from_value(default).unwrap());
+        transaction.commit().await.unwrap();
+        for name in ["root", "data", "other"] {
+            rig.add_volume(name).await;
+        }
+        attach(&rig, "db", &["root", "data"]).await;
+        assert_eq!(back_up(&rig).await.as_deref(), Some(""));
+        rig
+    }
+
+    async fn attach(rig: &Rig, vm: &str, volumes: &[&str]) {
+        let new = json!({ "name": vm, "host": "h1", "volumes": volumes });
+        rig.calls.attachments.attach(&from_value(new).unwrap()).await.unwrap();
+    }
+
+    async fn stop(rig: &Rig) {
+        let intent = Intent::new(Meant::default(), Caller::new(|| true));
+        rig.calls.attachments.detach("db", &intent).await.unwrap();
+    }
+
+    /// The detached volumes that the backup had to have, if one was due.
+    async fn back_up(rig: &Rig) -> Option<String> {
+        let schedules = &rig.calls.schedules;
+        schedules.survey().await.unwrap();
+        let job = schedules.claim("db", "w").await.ok()?;
+        let made = BackupReport { worker: "w".into(), made: true, error: None };
+        schedules.report("db", &made).await.unwrap();
+        Some(job.volumes.join(" "))
+    }
+
+    async fn unplug(rig: &Rig) {
+        let intent = Intent::new(Meant::default(), Caller::new(|| true));
+        rig.calls.attachments.remove_disk("db", "data", &intent).await.unwrap();
+    }
+
+    async fn begin_unplug(rig: &Rig) {
+        let mut transaction = rig.catalog.transaction();
+        let mut vm: Attachment = transaction.get("db").await.unwrap().unwrap();
+        vm.disks[1].stage = DiskStage::Leaving;
+        record_unsettled(&mut transaction, &vm).await.unwrap();
+    }
+
+    /// L1272.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn an_unplug_makes_a_backup_due_only_once_the_disk_has_left() {
+        let rig = with_a_vm().await;
+        begin_unplug(&rig).await;
+        assert_eq!(back_up(&rig).await, None);
+        unplug(&rig).await;
+        assert!(back_up(&rig).await.is_some());
+    }
+
+    /// L1274.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_disk_that_left_just_before_the_stop_cancels_no_last_backup() {
+        let rig = with_a_vm().await;
+        unplug(&rig).await;
+        stop(&rig).await;
+        attach(&rig, "web", &["data"]).await;
+        assert_eq!(back_up(&rig).await.as_deref(), Some("root"));
+    }
+
+    /// L1279.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_new_vm_of_the_same_name_cancels_no_last_backup() {
+        let rig = with_a_vm().await;
+        stop(&rig).await;
+        attach(&rig, "db", &["other"]).await;
+        stop(&rig).await;
+        for owed in [Some("root data"), Some("other"), None] {
+            assert_eq!(back_up(&rig).await.as_deref(), owed);
+        }
+    }
+
+    /// L1273.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_salvaged_volume_takes_its_place_in_the_last_backup() {
+        let rig = with_a_vm().await;
+        stop(&rig).await;
+        let mut transaction = rig.catalog.transaction();
+        let mut old: Volume = transaction.get("data").await.unwrap().unwrap();
+        let mut new: Volume = transaction.get("other").await.unwrap().unwrap();
+        stopped::pass_on(&mut transaction, &old, &mut new).await.unwrap();
+        old.lineage.0.former_name = Some("other".into());
+        [old, new].iter().for_each(|it| transaction.put(it));
+        transaction.commit().await.unwrap();
+        assert_eq!(back_up(&rig).await.as_deref(), Some("root other"));
     }
 
     /// L466.

@@ -14,8 +14,8 @@ use tokio::time::timeout;
 
 use super::job::Job;
 use super::schedules::key;
-use crate::catalog::Catalog;
 use crate::catalog::rows::{Attachment, Snapshot, Volume, is_nameless, now_ms};
+use crate::catalog::{Catalog, Transaction};
 use crate::failure::Result;
 use crate::members::Targets;
 use crate::problems::{list, warning};
@@ -45,10 +45,44 @@ pub fn belongs_to(volume: &Volume, vm: &str) -> bool {
 
 /// Those of the job's volumes that are detached, and still belong to its VM.
 pub async fn detached_volumes(catalog: &Catalog, job: &Job) -> Result<BTreeMap<VolumeId, Volume>> {
-    let rows = Vec::from_iter(job.volumes().iter().map(|&id| catalog.volume(id)));
+    detached_among(catalog, job, job.volumes()).await
+}
+
+pub async fn detached_among(
+    catalog: &Catalog,
+    job: &Job,
+    ids: &BTreeSet<VolumeId>,
+) -> Result<BTreeMap<VolumeId, Volume>> {
+    let rows = Vec::from_iter(ids.iter().map(|&id| catalog.volume(id)));
     let found = try_join_all(rows).await?.into_iter().flatten();
     let own = found.filter(|it| is_detached(it) && belongs_to(it, &job.attachment));
     Ok(own.map(|it| (it.id, it)).collect())
+}
+
+/// For the commit of a salvage. The successor of a detached volume is the same VM's, and is owed what that was.
+pub async fn pass_on(transaction: &mut Transaction, old: &Volume, new: &mut Volume) -> Result<()> {
+    let Some(vm) = old.last_vm.0.as_ref().filter(|_| is_detached(old)) else { return Ok(()) };
+    new.last_vm = old.last_vm.clone();
+    if let Some(mut job) = transaction.get::<Job>(vm).await? {
+        job.replace_volume(old.id, new.id);
+        transaction.put(&job);
+    }
+    Ok(())
+}
+
+/// The same, for the commit in which a volume leaves that was salvaged while it was attached. Returns its
+/// successor, unless a VM has had that.
+pub async fn pass_on_at_leaving(
+    transaction: &mut Transaction,
+    old: &Volume,
+) -> Result<Option<VolumeId>> {
+    let Some(name) = &old.lineage.0.former_name else { return Ok(None) };
+    let is_heir = |it: &Volume| {
+        it.lineage.0.replaces.contains(&old.id) && is_detached(it) && it.last_vm.is_none()
+    };
+    let Some(new) = transaction.get::<Volume>(name).await?.filter(is_heir) else { return Ok(None) };
+    transaction.put(&Volume { last_vm: old.last_vm.clone(), ..new.clone() });
+    Ok(Some(new.id))
 }
 
 /// The label for a volume that leaves this attachment, which has only its other disks left.

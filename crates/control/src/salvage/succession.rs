@@ -12,6 +12,7 @@ use futures_util::future::join_all;
 
 use crate::attachments::migrations::drop_disk;
 use crate::backups::guard::StandbyGuard;
+use crate::backups::stopped;
 use crate::catalog::rows::{
     Attachment, Deed, Ended, Happening, Left, Migration, Move, Source, Volume, VolumeName, Work,
     event, is_nameless, name_before_deletion, now_ms,
@@ -79,6 +80,7 @@ impl Successions {
             if self.standby_guard.may_be_half_updated(&before, &remnant.state).await? {
                 clone.mark_half_updated();
             }
+            stopped::pass_on(&mut transaction, &before, &mut clone).await?;
             new = Some(self.add_successor(&mut transaction, clone, &before, remnant).await?);
         }
         Caller::check_current()?;
