@@ -117,6 +117,21 @@ fn a_detach_lets_the_writes_before_an_orderly_disconnect_finish_but_does_not_wai
     }
 }
 
+/// W1276. The limit keeps the writes in the agent.
+#[test]
+fn a_detach_that_gives_up_on_a_silent_agents_writes_says_so() {
+    let cluster = TestCluster::start();
+    let exports = cluster.api.vm("vm", "h1", &["root"], GIB).exports;
+    cluster.baton("volume limit root --iops 1").ok();
+    let mut client = Client::connect(&exports["root"]).unwrap();
+    (0..64).for_each(|at| _ = client.send_write(at * 4096, &[7; 4096]).unwrap());
+    client.send_disconnect().unwrap();
+    drop(client);
+    cluster.process("h1").pause().unwrap();
+    assert!(cluster.api.delete("attachments/vm").status < 300);
+    assert!(cluster.baton("volume history root").stdout.contains("may be lost"));
+}
+
 /// Moves a VM from h1 to h2, short of the switch. Returns its exports there, a disk that is not its
 /// lead, and two nodes which that disk's majority needs and the lead's does not.
 fn begin_with_disks_apart(cluster: &TestCluster) -> (Exports, String, Vec<String>) {

@@ -16,7 +16,7 @@ use self::deadlines::{Deadlines, Key, Progress, Verdict};
 use self::device_hosts::DeviceHosts;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Disk, Volume};
-use crate::members::{Fleet, Links, Targets};
+use crate::members::{Fleet, Links, STALL, Targets};
 use crate::part::part;
 
 /// How often a wait looks whether its host is still heard.
@@ -77,13 +77,18 @@ impl LastWrites {
         let party = Party::Host(host);
         let may_return = || {
             let waited = disks.iter().filter_map(|it| self.deadlines.waited_unforced(*it)).min();
-            waited.is_some_and(|waited| self.device_hosts.may_return(host, waited))
+            let was_busy = |key: &Key| self.deadlines.since_busy(*key).is_some_and(|it| it < STALL);
+            waited.is_some_and(|waited| {
+                disks.iter().any(was_busy) || self.device_hosts.may_return(host, waited)
+            })
         };
         // A host that said nothing else meanwhile would count as silent.
         let roll_calls = async {
             loop {
                 sleep(SILENCE / 4).await;
-                self.links.command(party, Command::Exports).await;
+                if self.links.command(party, Command::Exports).await.is_some() {
+                    disks.iter().for_each(|it| self.deadlines.note_busy(*it));
+                }
             }
         };
         let absence = async {
@@ -106,14 +111,19 @@ impl LastWrites {
                 sleep(PROBE_INTERVAL).await;
             }
         };
-        tokio::select! {
-            () = answers => {}
-            () = absence => {}
-            () = roll_calls => {}
-        }
-        // Any other host's clients have had no answer to those writes.
-        if self.device_hosts.contains(host) {
-            disks.iter().for_each(|it| self.deadlines.conclude(*it, Verdict::MayBeLost));
+        let is_silent = tokio::select! {
+            () = answers => false,
+            () = absence => true,
+            () = roll_calls => false,
+        };
+        // An agent that has ended keeps no writes for a socket's clients. One that is silent may have some.
+        for &disk in disks {
+            if is_silent
+                || self.deadlines.since_busy(disk).is_some()
+                || self.device_hosts.contains(host)
+            {
+                self.deadlines.conclude(disk, Verdict::MayBeLost);
+            }
         }
     }
 

@@ -340,7 +340,14 @@ fn sync_aside(link: PathBuf, then: impl FnOnce(bool) + Send + 'static) {
         let sync = || {
             // The link may lead to a mapping, which the agent may not open.
             let Some(index) = kernel::devices()?.remove(&link) else { return Ok(()) };
-            kernel::run(Command::new("sync").arg(index.path()))
+            let is_stacked_on = index.is_stacked_on().unwrap_or(true);
+            if is_stacked_on {
+                // Only a sync of the whole machine reaches those buffers, and that reports no errors.
+                kernel::run(&mut Command::new("sync"))?;
+            }
+            kernel::run(Command::new("sync").arg(index.path()))?;
+            let why = "a mapping or a file system is still on it, whose writes can't be confirmed";
+            if is_stacked_on { Err(io::Error::other(why)) } else { Ok(()) }
         };
         let synced = sync().inspect_err(|error| {
             warn!(link = %link.display(), %error, "can't sync a device that is being detached")

@@ -70,6 +70,13 @@ impl Index {
         counts.try_into().map_err(|_| failure(text))
     }
 
+    /// Whether a mapping or a file system is on top of it. Those have buffers of their own.
+    pub fn is_stacked_on(self) -> io::Result<bool> {
+        let mut kinds = fs::read_dir("/sys/fs")?.flatten();
+        Ok(kinds.any(|it| it.path().join(format!("nbd{}", self.0)).exists())
+            || !self.mappings()?.is_empty())
+    }
+
     /// The names of the device mapper's devices on top of it. Any other holder's is empty.
     pub fn mappings(self) -> io::Result<Vec<String>> {
         let name = |holder: io::Result<fs::DirEntry>| {

@@ -49,4 +49,7 @@ dmsetup create "$name" --table "0 8192 linear $device 2048"
 ln -sf "/dev/mapper/$name" "$a"
 baton attachment disconnect a it --dir /cluster --retry-for 120
 wait_until have_ended "$a"
+
+echo "A detach from under a mapping says that it can't vouch for that mapping's writes"
+baton volume history a --dir /cluster | grep 'may be lost'
 pass

@@ -39,6 +39,8 @@ struct Wait {
     began: Instant,
     deadline: Instant,
     seen: Option<Ownership>,
+    /// When the agent was last known to have writes left.
+    busy_at: Option<Instant>,
     is_forced: bool,
     verdict: Option<Verdict>,
 }
@@ -86,6 +88,16 @@ impl Deadlines {
         self.with(key, |it| (it.is_forced, it.deadline) = (true, it.began + STANDSTILL_MAX));
     }
 
+    /// The agent has answered a later question, so it has writes left unless there is a verdict.
+    pub fn note_busy(&self, key: Key) {
+        self.with(key, |it| it.busy_at = Some(Instant::now()));
+    }
+
+    /// How long ago the agent was last known to have writes left.
+    pub fn since_busy(&self, key: Key) -> Option<Duration> {
+        self.with(key, |it| it.busy_at.filter(|_| it.verdict.is_none()).map(|at| at.elapsed()))
+    }
+
     /// For how long it has waited, unless it is forced.
     pub fn waited_unforced(&self, key: Key) -> Option<Duration> {
         self.with(key, |it| (!it.is_forced).then(|| it.began.elapsed()))
@@ -112,7 +124,15 @@ impl Wait {
     fn new(generation: Generation) -> Self {
         let began = Instant::now();
         let deadline = began + STANDSTILL_MAX;
-        Self { generation, began, deadline, seen: None, is_forced: false, verdict: None }
+        Self {
+            generation,
+            began,
+            deadline,
+            seen: None,
+            busy_at: None,
+            is_forced: false,
+            verdict: None,
+        }
     }
 
     fn note(&mut self, Progress { ownership, size_bytes }: Progress) {
