@@ -9,7 +9,7 @@
 //! a volume, sees that its revision is still the last, and acts only on the volume as it was read. So
 //! a follower that has been overtaken, even one that wakes after a promotion, changes no data.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use baton_api::{
@@ -417,16 +417,23 @@ impl<'a> Turn<'a> {
                 && it.state == StandbyState::Following
                 && it.volumes.get(name) == Some(&id)
         };
-        let Some(record) = api.all::<Standby>().await?.into_iter().find(has_it) else {
-            return Ok(());
-        };
+        let all = api.all::<Standby>().await?;
+        let Some(record) = all.iter().find(|it| has_it(it)).cloned() else { return Ok(()) };
+        let is_deadlocked = record.applying.as_ref().is_some_and(|it| !it.volumes.contains(name))
+            && waits_for(&all, &record, &self.record.name);
         let (vm, mut other) = (record.name.clone(), Turn { api, record });
-        if !other.is_former_disk(name) {
+        if !other.is_former_disk(name) && !is_deadlocked {
             return Err(Error::Conflict(format!(
                 "standby {vm} has the volume {name}, so standby {} waits. Back {vm} up without it, \
                  or if that VM is gone, run `baton standby delete {vm}`",
                 self.record.name
             )));
+        }
+        if !other.is_former_disk(name) {
+            // The copy that is kept must be whole, since the other's next update may never come.
+            other.check_unused().await?;
+            other.save().await?;
+            other.settle(|_| false).await?;
         }
         let Some(volume) = other.volume(name).await? else { return Ok(()) };
         let is_used = other.may_be_used(&volume).await?;
@@ -464,6 +471,14 @@ impl<'a> Turn<'a> {
             for volume in &former {
                 keep_former_disk(self.api, &self.record.name, volume).await;
             }
+        }
+        let Standby { name: vm, applied, volumes, .. } = &self.record;
+        for name in
+            applied.iter().flat_map(|it| &it.volumes).filter(|it| !volumes.contains_key(*it))
+        {
+            eprintln!(
+                "warning: {name} has passed to another standby. Attach {name}.former-ID to {vm} in its place"
+            );
         }
         self.discard(self.record.applied.clone()).await?;
         if let Err(error) = sweep(self.api, Some(&self.record.name)).await {
@@ -651,6 +666,21 @@ impl<'a> Turn<'a> {
         let Some(update) = update else { return Ok(()) };
         discard(self.api, if_found(self.api.snapshot(&update.name).await)?).await
     }
+}
+
+/// Whether that standby's unfinished update needs a volume of the standby `vm`, or of one that waits for it.
+fn waits_for(all: &[Standby], first: &Standby, vm: &str) -> bool {
+    let (mut seen, mut next) = (BTreeSet::new(), vec![first]);
+    while let Some(waiter) = next.pop() {
+        let wanted = || waiter.applying.iter().flat_map(|it| &it.volumes);
+        let holds_up = |it: &&Standby| {
+            it.name != waiter.name
+                && it.state == StandbyState::Following
+                && wanted().any(|name| it.volumes.contains_key(name))
+        };
+        next.extend(all.iter().filter(holds_up).filter(|it| seen.insert(it.name.as_str())));
+    }
+    seen.contains(vm)
 }
 
 /// A disk that the last backup lacks is older than the others, so it should not have its name. Its

@@ -96,6 +96,7 @@ cases! {
     #[ignore = "it waits for set times"] unplug_just_before_a_stop {}
     #[ignore = "it waits for set times"] namesake_cancels_a_last_backup {}
     #[ignore = "it waits for set times"] former_disk_stops_a_standby { known_bug!("H1164" fails with "the standby has stopped"); }
+    #[ignore = "it sets up two clusters"] swapped_disks_stop_two_standbys {}
     #[ignore = "slow"] detach_drops_writes_with_no_warning {}
     #[ignore = "a guest"] detach_drops_a_mappings_buffers {}
     #[ignore = "slow"] force_shuts_out_a_full_machine { known_bug!("H1140" fails with "and a write gets"); }

@@ -80,6 +80,30 @@ fn a_disk_that_moves_to_another_vm_passes_to_its_standby() {
     assert_eq!(read(&pair.second, &["data"]), [7]);
 }
 
+/// H1275.
+#[test]
+fn two_vms_that_swap_disks_stop_neither_standby() {
+    let pair = Pair::new();
+    let first = |words: &str| Ran::from(&mut pair.command(&pair.first, words)).ok();
+    let round = || {
+        first("backup create a --host h2");
+        first("backup create b --host h2");
+        pair.run("standby follow a b --host h1 --once")
+    };
+    pair.first.api.vm("a", "h1", &["a", "x"], GIB);
+    pair.first.api.vm("b", "h1", &["b", "y"], GIB);
+    round().ok();
+    first("attachment delete a");
+    first("attachment delete b");
+    write(&attach(&pair.first, "a", &["a", "y"])["y"], 1);
+    write(&attach(&pair.first, "b", &["b", "x"])["x"], 2);
+    round().failed(4, "so standby a waits");
+    round().ok();
+    pair.run("standby promote a").ok();
+    pair.run("standby promote b").ok();
+    assert_eq!(read(&pair.second, &["y", "x"]), [1, 2]);
+}
+
 /// H1040.
 #[test]
 fn a_standby_follows_a_vm_that_is_restored_from_before_a_growth() {
