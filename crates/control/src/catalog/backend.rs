@@ -31,6 +31,8 @@ pub trait Backend: Send + Sync {
 pub struct Member {
     pub name: String,
     pub answers: bool,
+    /// It has returned a damaged row to some controller.
+    pub is_damaged: bool,
 }
 
 /// `None` stands for a key that is absent.

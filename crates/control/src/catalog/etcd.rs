@@ -33,7 +33,8 @@ pub struct Etcd {
 
 impl Etcd {
     pub fn new(urls: &[String], namespace: &str, tls: rustls::ClientConfig) -> Self {
-        let (members, prefix) = (Members::new(urls, tls), format!("baton/{namespace}/"));
+        let prefix = format!("baton/{namespace}/");
+        let members = Members::new(urls, format!("{prefix}damaged-members/"), tls);
         Self::start(Namespace { members: Arc::new(members), prefix, guard: None })
     }
 

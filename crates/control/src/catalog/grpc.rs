@@ -39,10 +39,14 @@ pub struct Members {
     /// The ids of those that have returned a damaged row. Such a member fails comparisons that the
     /// others pass, and so misses writes to other rows too. Its replacement has another id.
     damaged: Mutex<BTreeSet<u64>>,
+    /// A key that starts with this, and ends with its id, tells all controllers of such a member.
+    marks: String,
+    /// The ids that have no such key yet.
+    unmarked: Mutex<BTreeSet<u64>>,
 }
 
 impl Members {
-    pub fn new(urls: &[String], mut tls: rustls::ClientConfig) -> Self {
+    pub fn new(urls: &[String], marks: String, mut tls: rustls::ClientConfig) -> Self {
         tls.alpn_protocols = vec![b"h2".to_vec()];
         let http = reqwest::Client::builder()
             .tls_backend_preconfigured(tls)
@@ -51,12 +55,45 @@ impl Members {
             .http2_keep_alive_interval(PING_INTERVAL)
             .build()
             .expect("these settings are valid");
-        Self { http, urls: urls.to_vec(), current: AtomicUsize::new(0), damaged: Mutex::default() }
+        Self {
+            http,
+            urls: urls.to_vec(),
+            current: AtomicUsize::new(0),
+            damaged: Mutex::default(),
+            marks,
+            unmarked: Mutex::default(),
+        }
     }
 
     /// Tries each member once, so the operations may be carried out more than once. `None` if a
     /// comparison fails.
     pub async fn transact(&self, txn: Txn) -> Result<Option<Vec<Response>>, CatalogError> {
+        let done = self.ask_in_turn(txn).await?;
+        let unmarked = std::mem::take(&mut *self.unmarked.lock());
+        if !unmarked.is_empty() {
+            let put = |id| Operation {
+                put: Some(Put { key: self.mark(id), value: stamp::add(b"{}".into()) }),
+                ..Operation::default()
+            };
+            let success = unmarked.iter().map(put).collect();
+            // It is tried once. This controller names the member in any case.
+            drop(self.ask_in_turn(Txn { compare: Vec::new(), success }).await);
+        }
+        Ok(done)
+    }
+
+    fn mark(&self, member: &u64) -> String {
+        format!("{}{member:x}", self.marks)
+    }
+
+    async fn is_marked(&self, member: &u64) -> bool {
+        let get = Some(Keys { first: self.mark(member), ..Keys::default() });
+        let txn =
+            Txn { compare: Vec::new(), success: vec![Operation { get, ..Operation::default() }] };
+        matches!(timeout(POLL_PATIENCE, self.transact(txn)).await, Ok(Ok(Some(it))) if it[0].version() > 0)
+    }
+
+    async fn ask_in_turn(&self, txn: Txn) -> Result<Option<Vec<Response>>, CatalogError> {
         let (count, message) = (txn.success.len(), txn.encode_to_vec());
         let first = self.current.load(Ordering::Relaxed);
         let mut unasked = (first..self.urls.len()).chain(0..first).peekable();
@@ -73,7 +110,7 @@ impl Members {
             let is_last = unasked.peek().is_none();
             match timeout_at(if is_last { until.max(deadline) } else { until }, asked.next()).await
             {
-                Ok(Some((member, Ok(done)))) if self.is_from_damaged(&done) => {
+                Ok(Some((member, Ok(done)))) if self.is_from_damaged(member, &done) => {
                     let url = &self.urls[member];
                     failures
                         .push(format!("its member at {url} has a damaged row: see RECOVERY.md"));
@@ -96,10 +133,14 @@ impl Members {
         Err(CatalogError::Unavailable(format!("etcd: {}", failures.join("; "))))
     }
 
-    fn is_from_damaged(&self, answer: &Transacted) -> bool {
+    fn is_from_damaged(&self, member: usize, answer: &Transacted) -> bool {
         let id = answer.header.as_ref().map_or(0, |header| header.member_id);
-        if !answer.is_sound() {
-            self.damaged.lock().insert(id);
+        if !answer.is_sound() && self.damaged.lock().insert(id) {
+            tracing::error!(
+                url = self.urls[member],
+                "a member of etcd has a damaged row: see RECOVERY.md"
+            );
+            self.unmarked.lock().insert(id);
         }
         self.damaged.lock().contains(&id)
     }
@@ -112,9 +153,10 @@ impl Members {
         };
         let mut members = list(url).await.unwrap_or_default().members;
         members.retain(|it| names.contains(&it.name) && it.client_url.starts_with("https://"));
-        let poll = async |it: Listed| Member {
-            answers: list(&it.client_url).await.is_some(),
-            name: it.name,
+        let poll = async |it: Listed| {
+            let (answer, is_marked) = tokio::join!(list(&it.client_url), self.is_marked(&it.id));
+            let is_damaged = is_marked || self.damaged.lock().contains(&it.id);
+            Member { name: it.name, answers: answer.is_some(), is_damaged }
         };
         join_all(members.into_iter().map(poll).collect::<Vec<_>>()).await
     }
@@ -155,6 +197,8 @@ struct MemberList {
 
 #[derive(Message)]
 struct Listed {
+    #[prost(uint64, tag = "1")]
+    id: u64,
     #[prost(string, tag = "2")]
     name: String,
     /// The last, if it has several.

@@ -185,6 +185,9 @@ async fn a_row_that_has_rotted_in_one_member_is_read_from_another() {
     }
     rotten.urls.extend(sound.urls.clone());
     assert_eq!(rotten.catalog("test").get("x").await, Ok(Some(count("x", 2))));
+    // W1277.
+    let marks = "damaged-members/".to_owned().."damaged-members0".to_owned();
+    assert_eq!(sound.catalog("test").backend.range(marks, 9).await.unwrap().len(), 1);
 }
 
 async fn a_commit_writes_nothing_if_a_row_that_it_read_has_changed(a: &Catalog, b: &Catalog) {

@@ -93,7 +93,7 @@ impl Status {
             )
         };
         let catalog = async {
-            let members = etcd::problem(&self.catalog, self.versions.controller_names());
+            let members = etcd::problems(&self.catalog, self.versions.controller_names());
             let (state, members) = tokio::join!(or_else(self.catalog_problem(), || None), members);
             Vec::from_iter(state.into_iter().chain(members))
         };
