@@ -132,6 +132,25 @@ pub enum ConfigError {
     Capacity(u64),
 }
 
+/// The rules for the keys that can be checked before there is a config.
+pub fn check_resources(
+    cores: u16,
+    drives: &[impl AsRef<Path>],
+    capacity: Option<u64>,
+) -> Result<(), ConfigError> {
+    let require = |holds: bool, error| holds.then_some(()).ok_or(error);
+    require((1..=CORES_MAX).contains(&cores), ConfigError::Cores)?;
+    require(
+        BTreeSet::from_iter(drives.iter().map(AsRef::as_ref)).len() == drives.len(),
+        ConfigError::Drives,
+    )?;
+    let capacity = capacity.unwrap_or(u64::MAX);
+    require(
+        capacity / drives.len().max(1) as u64 >= DRIVE_BYTES_MIN,
+        ConfigError::Capacity(capacity),
+    )
+}
+
 impl Config {
     pub fn check(&self) -> Result<(), ConfigError> {
         let require = |holds: bool, error| if holds { Ok(()) } else { Err(error) };
@@ -139,7 +158,7 @@ impl Config {
         require(is_valid_name(&self.rack), ConfigError::Name("rack"))?;
         require(self.zone.as_deref().is_none_or(is_valid_name), ConfigError::Name("zone"))?;
         require(!self.address.is_unspecified(), ConfigError::Address(self.address))?;
-        require((1..=CORES_MAX).contains(&self.cores), ConfigError::Cores)?;
+        check_resources(self.cores, &self.drives, self.capacity)?;
         let cpus: BTreeSet<_> = self.cpus.iter().filter(|cpu| **cpu < CpuSet::MAX_CPU).collect();
         let is_one_each = cpus.len() == usize::from(self.cores) && cpus.len() == self.cpus.len();
         require(self.cpus.is_empty() || is_one_each, ConfigError::Cpus)?;
@@ -147,15 +166,10 @@ impl Config {
         let ports = self.port..=last_port.ok_or(ConfigError::Ports)?;
         let is_free = self.metrics_port != 0 && !ports.contains(&self.metrics_port);
         require(is_free, ConfigError::MetricsPort)?;
-        let drives: BTreeSet<_> = self.drives.iter().collect();
-        require(drives.len() == self.drives.len(), ConfigError::Drives)?;
         let is_stored =
             |it: &PathBuf| self.drives.iter().chain([&self.data]).any(|on| it.starts_with(on));
         require(!self.runtime.as_ref().is_some_and(is_stored), ConfigError::Runtime)?;
         require(!self.preallocate || self.capacity.is_some(), ConfigError::Preallocate)?;
-        let capacity = self.capacity.unwrap_or(u64::MAX);
-        let is_enough = capacity / self.drive_paths().len() as u64 >= DRIVE_BYTES_MIN;
-        require(is_enough, ConfigError::Capacity(capacity))?;
         require(!self.controllers.is_empty(), ConfigError::NoController)
     }
 

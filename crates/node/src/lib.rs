@@ -35,7 +35,7 @@ use baton_net::{Credentials, Directory, PkiError, WaitError, Waiter};
 use baton_proto::{Identity, NodeId, Role, Version};
 use baton_store::PoolError;
 
-pub use self::config::{Config, ConfigError, default_drive};
+pub use self::config::{Config, ConfigError, check_resources, default_drive};
 pub use self::disk_id::reported_disk;
 use self::driver::Driver;
 use self::drives::{Drives, Labels, Stamp};

@@ -156,8 +156,11 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(name: String, address: IpAddr, options: Options) -> Self {
-        Self { name, address, options, unready_drives: None }
+    /// Bad options are refused here, before a file is written or an invitation is used up.
+    pub fn new(name: String, address: IpAddr, options: Options) -> Result<Self, Error> {
+        baton_node::check_resources(options.cores.unwrap_or(1), &options.drives, options.capacity)
+            .map_err(|error| Error::Usage(error.to_string()))?;
+        Ok(Self { name, address, options, unready_drives: None })
     }
 
     pub fn name(&self) -> &str {

@@ -52,7 +52,7 @@ pub struct Init {
 
 impl Init {
     pub fn run(self) -> Result<(), Error> {
-        let mut machine = Machine::new(self.name, self.address, self.options);
+        let mut machine = Machine::new(self.name, self.address, self.options)?;
         if self.again {
             Etcd::on(&machine)?.found_again()?;
             return output::print(
@@ -177,7 +177,7 @@ impl Join {
     pub fn run(self) -> Result<(), Error> {
         let Self { token, address, accept_data_loss, options } = self;
         let address = address.map_or_else(|| address_towards(token.api), Ok)?;
-        let mut machine = Machine::new(token.name.clone(), address, options);
+        let mut machine = Machine::new(token.name.clone(), address, options)?;
         let paths = &machine.paths().clone();
         let (has_data_of, has_disk) = (paths.address_of_own_node(), paths.disk_of_own_node());
         let terms = JoinOptions { has_data_of, has_disk, accept_data_loss };

@@ -47,6 +47,7 @@ cases! {
     #[ignore = "it waits for set times"] repeated_finalise_ends_rollback { known_bug!("W942" fails with "there is no way back"); }
     join_again_ignores_options {}
     bad_zone_name_sticks {}
+    bad_cores_stick {}
     check_passes_a_busy_drive { known_bug!("W943" fails with "node check passes a drive"); }
     #[ignore = "it waits for set times"] status_calls_served_volumes_held { known_bug!("W944" fails with "status says that they are held"); }
     #[ignore = "a guest"] moved_guest_stays_paused_unnamed { known_bug!("W945" fails with "a guest paused" | "does not name"); }
