@@ -182,6 +182,12 @@ impl Drives {
         self.may_hide_pool && self.roster == Roster::default()
     }
 
+    /// Whether a folder's files have a length and read as blank. No first start leaves them so.
+    pub fn is_any_wiped(&self) -> bool {
+        let mut specs = self.list.entries.iter().filter_map(|entry| self.list.spec(entry));
+        specs.any(|it| is_wiped(&it))
+    }
+
     /// What the start lacks is to be written off.
     pub fn note_write_off(&mut self) {
         if self.saved == Roster::default() {
@@ -525,11 +531,14 @@ impl Changes {
 /// A folder that is empty hides nothing. Before version 21 no controller tells a node that it is new, so
 /// only what no first start leaves behind counts: a folder whose files have a length, and no label.
 fn may_hide_pool(drive: &DriveSpec<FileDevice>, version: Version) -> bool {
-    match drive.has_been_written() {
-        Some(false) => false,
-        _ if version >= Version::BLANK_DRIVES => true,
-        written => written == Some(true) && drive.is_blank(),
+    match version >= Version::BLANK_DRIVES {
+        true => drive.has_been_written() != Some(false),
+        false => is_wiped(drive),
     }
+}
+
+fn is_wiped(drive: &DriveSpec<FileDevice>) -> bool {
+    drive.has_been_written() == Some(true) && drive.is_blank()
 }
 
 fn refusal(why: impl ToString) -> CommandError {

@@ -165,7 +165,8 @@ impl Finding {
             let held = held.filter(|it| it.len() <= HELD_MAX);
             let may_cost_votes = shards.iter().any(Replayed::may_lose_writes);
             let lacks_nothing = shards.iter().all(|it| it.lacks().is_none());
-            let may_be_new = Since(lacks_nothing && drives.may_have_unknown_past());
+            let may_be_new =
+                Since(lacks_nothing && drives.may_have_unknown_past() && !drives.is_any_wiped());
             WriteOff { id: 0, what, held, may_cost_votes, may_be_new }
         });
         let lacks = shards.iter().enumerate().filter_map(|(at, it)| Some((at, it.lacks()?)));
@@ -221,6 +222,10 @@ fn lacks(shards: &[Replayed<FileDevice>], drives: &Drives) -> Option<String> {
     let parts = parts.iter().filter(|(_, shards)| !shards.is_empty());
     let parts: Vec<_> = parts.map(|(share, shards)| format!("{share} of shard {shards}")).collect();
     match parts.is_empty() {
+        true if drives.may_have_unknown_past() && drives.is_any_wiped() => Some(
+            "whatever its drives held (a folder's files read as zeros: mend its disk, or delete them if the node is new)"
+                .into(),
+        ),
         true if drives.may_have_unknown_past() => Some(
             "whatever its drives held (they seem blank, and its data folder lists none)".into(),
         ),

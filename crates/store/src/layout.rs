@@ -188,6 +188,9 @@ pub mod header {
     /// The last row is the shortest.
     pub const SHARDS_MAX: u64 = BLOCKS - SPARES;
     pub const LABELS: [u64; 2] = [0, SECOND_COPY];
+    /// No store uses it, and it lies just before a label.
+    pub const TRIAL: u64 = SECOND_COPY - 1;
+    const _: () = assert!(ROW + SHARDS_MAX < TRIAL, "it is no shard's mark");
 
     /// The last is a spare, which is written only when one of the others can't be.
     pub fn roots(shard: u16) -> [u64; 3] {

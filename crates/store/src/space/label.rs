@@ -13,6 +13,8 @@ use crate::layout::{
 
 /// How often a start reads again what it would otherwise take for torn or damaged.
 const LOOKS: usize = 8;
+/// What [`prove_blank`] writes.
+const TRIAL: [u8; 8] = *b"BatonTry";
 
 /// The start of the label, in every version to come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,11 +147,29 @@ pub fn examine(device: &impl Device) -> io::Result<Contents> {
     };
     for start in [Some(0), tail].into_iter().flatten() {
         let found = read_now(device, start, header::BLOCKS)?;
-        if found.chunks(BLOCK_BYTES).any(|block| block != [0; BLOCK_BYTES]) {
+        if found.chunks(BLOCK_BYTES).any(|block| block != [0; BLOCK_BYTES] && !is_trial(block)) {
             return Ok(Contents::Foreign);
         }
     }
     Ok(Contents::Blank)
+}
+
+/// Tells a blank drive from one that only reads as zeros, as behind a broken controller. It writes a block
+/// that no store uses. One read must then show both that block and the lack of a label.
+pub fn prove_blank(device: &impl Device) -> io::Result<()> {
+    device.run(&mut Operation::write_sector(header::TRIAL, &TRIAL))?;
+    let found = read_now(device, header::TRIAL, 2)?;
+    let (trial, label) = found.split_at(BLOCK_BYTES);
+    match is_trial(trial) && label == [0; BLOCK_BYTES] {
+        true => Ok(()),
+        false => Err(io::Error::other(
+            "it seemed blank, but does not read back what is written, and may hold data; mend or replace it",
+        )),
+    }
+}
+
+fn is_trial(block: &[u8]) -> bool {
+    unseal_sector(block) == Some(TRIAL)
 }
 
 /// One more than the highest shard that may have data.

@@ -14,7 +14,9 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
 use super::allocator::Allocator;
-use super::label::{Contents, DriveLabel, Format, PoolIdentity, examine, shards_in_use};
+use super::label::{
+    Contents, DriveLabel, Format, PoolIdentity, examine, prove_blank, shards_in_use,
+};
 use super::lease::Lease;
 use super::ledger::{Drive, DriveState, Ledger};
 use super::roster::Roster;
@@ -202,10 +204,14 @@ impl<D: Device> Pool<D> {
         let versions = found.iter().filter_map(|(label, _)| Some(label.as_ref()?.format.version));
         let version = Arc::new(versions.max().unwrap_or(config.version_if_new).0.into());
         let pool = Self { config, identity, boot, version, roster, ledger, admin };
+        let blank = found.iter().filter(|(label, _)| label.is_none());
+        let blank = BTreeSet::from_iter(blank.map(|(_, spec)| spec.name.clone()));
         // Returns whether the drive has joined.
         let try_admit = |spec: DriveSpec<D>, label| {
             let (name, admin) = (spec.name.clone(), &mut *pool.admin.lock());
-            match pool.admit(spec, label, admin) {
+            let is_doubtful = blank.contains(&name) && !admin.unlabelled.contains(&name);
+            let proof = if is_doubtful { spec.prove_blank() } else { Ok(()) };
+            match proof.and_then(|()| pool.admit(spec, label, admin)) {
                 Err(error @ PoolError::Io(..)) => admin.leave_out(name, &error),
                 admitted => return admitted.map(|()| true),
             }
@@ -272,6 +278,9 @@ impl<D: Device> Pool<D> {
         }
         let failed = find(&ledger, &spec.name).ok().map(|drive| drive.label.number);
         drop(ledger);
+        if label.is_none() {
+            spec.prove_blank()?;
+        }
         let name = spec.name.clone();
         self.admit(spec, None, admin)?;
         failed.into_iter().for_each(|number| self.ledger.lock().remove(number));
@@ -522,6 +531,14 @@ impl<D: Device> DriveSpec<D> {
     /// It is blank, or has a label and no store, as after a start that waited for a write-off.
     pub fn holds_nothing(&self) -> bool {
         self.has_none_of(u16::MAX)
+    }
+
+    /// For one that reads as blank, and is about to be labelled.
+    fn prove_blank(&self) -> Result<(), PoolError> {
+        if self.has_been_written() == Some(false) {
+            return Ok(());
+        }
+        prove_blank(&self.device).map_err(|error| PoolError::Io(self.name.clone(), error))
     }
 
     fn has_none_of(&self, shards: u16) -> bool {

@@ -534,3 +534,21 @@ fn an_empty_drive_that_takes_no_root_is_drained_once_the_others_have_it() {
     rig.disks.pop();
     assert_eq!(rig.lose_power().read(VOLUME, run(0)), Ok(payload(7, run(0).count)));
 }
+
+/// L926.
+#[test]
+fn a_drive_that_only_reads_as_zeros_is_not_labelled_at_a_start_or_when_it_is_added() {
+    let mut old = filled(1, 1, true);
+    old.rest(6);
+    let (hidden, setup) = (old.disks[0].clone(), Setup::default());
+    drop(old);
+    hidden.drive().garbles = Some(Box::new(|_, bytes| bytes.fill(0)));
+    let specs = vec![spec(0, hidden.clone())];
+    assert!(Pool::open(specs, &setup.roster, 1, 1, setup.config.clone(), 7).is_err());
+    let added = node(1, 1, true).pool.add(spec(1, hidden.clone()));
+    assert!(matches!(added, Err(PoolError::Io(..))), "{added:?}");
+
+    hidden.drive().garbles = None;
+    let mut rig = Rig::open_with(vec![hidden], MemoryQueue::default, setup).unwrap();
+    assert_eq!(rig.read(VOLUME, run(3)).unwrap(), payload(fill_of(3), run(3).count));
+}
