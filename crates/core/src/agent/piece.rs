@@ -40,6 +40,11 @@ pub struct Partial {
 }
 
 impl Partial {
+    /// Whether it has all that a volume of this size has of the block, which is then the last.
+    pub fn replaces(&self, block: u32, size_bytes: u64) -> bool {
+        self.at == 0 && u64::from(block) * BLOCK + self.data.len() as u64 == size_bytes
+    }
+
     /// The whole block, given what it holds now. In both, `None` is a hole.
     pub fn whole_block(&self, base: Option<&[u8]>) -> Option<Payload> {
         let mut block = BytesMut::from(base.unwrap_or(&ZEROS[..BLOCK_BYTES]));

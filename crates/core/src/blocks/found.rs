@@ -57,6 +57,14 @@ impl Found {
         self.good.len() > before
     }
 
+    /// The volume ends at this block, so what is missing from there on is not lost.
+    pub fn add_zeros_from(&mut self, size_blocks: u64) {
+        let first = u64::from(self.extent) * EXTENT_BLOCKS;
+        let beyond = self.missing.iter().filter(|it| first + u64::from(**it) >= size_blocks);
+        let zeros = beyond.map(|&block| PatchBlock { block, version: 0, content: Content::Zeros });
+        self.add(zeros.collect());
+    }
+
     /// Adds a source's answer. Returns its last word, if it has given one on each block still missing.
     pub fn add_answer(&mut self, mut answer: Patch) -> Option<Verdict> {
         let damaged = answer.blocks.iter().filter(|it| it.content == Content::Damaged);
@@ -148,6 +156,15 @@ mod tests {
         found.add_answer(answer(vec![zeros], Verdict::Lost));
         let expected = [[0; BLOCK_BYTES], [3; BLOCK_BYTES]].concat();
         assert_eq!(found.payload(), Some(Payload::new(expected.into())));
+    }
+
+    /// W936.
+    #[test]
+    fn a_source_gives_up_no_block_beyond_its_end() {
+        let mut found = Found::of_run(RUN);
+        found.add_zeros_from(259);
+        let contents = found.into_answer(Verdict::Lost).blocks.into_iter().map(|it| it.content);
+        assert_eq!(Vec::from_iter(contents), [Content::Damaged, Content::Zeros]);
     }
 
     #[test]

@@ -136,6 +136,13 @@ impl Server {
         }
         *self.load_of(&lookup.get) -= lookup.get.want.damaged.len();
         let verdict = lookup.judge(env, resolver).min(at_worst);
+        if verdict == Verdict::Lost
+            && let Some(state) = env.cx.store.state(lookup.copy)
+        {
+            // The asker may be larger than its origin was.
+            let snapshot = lookup.snapshot.and_then(|id| state.snapshots.get_kept(id));
+            lookup.found.add_zeros_from(snapshot.map_or(state.size_blocks, |it| it.size_blocks));
+        }
         lookup.get.answer(env, lookup.found.into_answer(verdict));
     }
 

@@ -43,6 +43,25 @@ fn a_vhost_user_guest_is_refused_only_what_lies_past_the_targets_size() {
     assert_eq!(firsts, [2, 1, 0]);
 }
 
+/// W936.
+#[test]
+fn a_lost_block_is_mended_by_a_write_of_all_that_the_volume_has_of_it() {
+    for (length, result) in [(512, Err(IoError::Damaged)), (1024, Ok(()))] {
+        let mut story = Story::owner(1);
+        let (blocks, overhang) = baton_proto::in_blocks(SIZE_BLOCKS * 4 * KIB + 1024);
+        story.commit(1, &Record::Grow { blocks, overhang });
+        let volume = &mut story.export.volumes[0];
+        (volume.size_blocks, volume.overhang) = (blocks, overhang);
+        story.export_again();
+        story.serve_all();
+        let write = story.write(1, SIZE_BLOCKS * 4 * KIB, length, 1);
+        let read = story.sent().iter().position(|it| it.contains("read")).unwrap();
+        story.answer_one(read, Answer::Refused(Refusal::Damaged));
+        story.serve_all();
+        assert_eq!(story.result(write).map(|it| it.map(drop)), Some(result));
+    }
+}
+
 #[test]
 fn a_disk_can_be_taken_away_and_the_lead_only_once_all_are_claimed() {
     let mut story = Story::owner(3);

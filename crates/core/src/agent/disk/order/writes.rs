@@ -86,6 +86,12 @@ impl Order {
         base: Result<Bytes, IoError>,
     ) {
         self.blocks_being_read.retain(|&block| block != blocks.first);
+        let base = match base {
+            Err(IoError::Damaged) if partial.replaces(blocks.first, *to.size_bytes) => {
+                Ok(zeros(BLOCK_BYTES))
+            }
+            base => base,
+        };
         let was_read = base.is_ok();
         match base.and_then(|base| to.check_writable().map(|()| base)) {
             Ok(base) => to.number(job, blocks, partial.whole_block(Some(&base)), Some(partial)),

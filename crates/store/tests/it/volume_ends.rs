@@ -1,0 +1,34 @@
+//! Volumes that end within an extent, or at the largest size.
+
+use baton_core::store::Vote;
+use baton_core::store::prelude::*;
+use baton_proto::limits::{EXTENT_BLOCKS, VOLUME_BLOCKS_MAX};
+use baton_proto::peer::Content;
+use baton_proto::{Blocks, SnapshotId, VolumeId};
+
+use crate::rig::{Rig, owned_state};
+
+const CLONE: VolumeId = VolumeId(1);
+
+/// W936.
+#[test]
+fn a_last_extent_that_was_lost_is_sound_once_the_volumes_own_blocks_are_written() {
+    let most = VOLUME_BLOCKS_MAX;
+    for size_blocks in [1, 255, 256, 257, 384, most - 255, most - 1, most] {
+        let (mut rig, mut state) = (Rig::tiny(), owned_state(0));
+        let extent = (size_blocks - 1) / EXTENT_BLOCKS;
+        let (extent, first) = (extent as u32, extent * EXTENT_BLOCKS);
+        state.size_blocks = size_blocks;
+        let state = state.clone().cloned_from(VolumeId(2), SnapshotId(1), 6, state.placement);
+        let mut founding = state.clone();
+        founding.applied = Default::default();
+        rig.store.install(CLONE, Vote::default(), founding, &[extent].into());
+        rig.store.install(CLONE, Vote::default(), state, &Default::default());
+        rig.store.fill(u64::MAX, CLONE, extent, vec![Content::Damaged; EXTENT_BLOCKS as usize]);
+        rig.wait_until("the fill", |store| store.unfilled_extents(CLONE) == 0);
+        assert!(rig.read(CLONE, Blocks { first: (size_blocks - 1) as u32, count: 1 }).is_err());
+
+        rig.zero(CLONE, Blocks { first: first as u32, count: (size_blocks - first) as u32 });
+        assert_eq!(rig.lose_power().store.incomplete_extents(CLONE), 0, "{size_blocks} blocks");
+    }
+}
