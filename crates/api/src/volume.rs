@@ -49,7 +49,7 @@ pub struct Volume {
     /// Its blocks that are not zeros, with those that only its snapshots have.
     pub used_bytes: u64,
     /// The room that each replica takes of its node: with its snapshots, its map and what a copy under
-    /// way will add, but without the image that a clone shares.
+    /// way will add, and an equal part of the image that a clone shares with others.
     #[serde(default)]
     pub occupied_bytes: u64,
     /// At most this much has no good copy on any replica. Unless it is 0, the volume is not healthy.

@@ -182,6 +182,7 @@ impl Members {
                 is_fill_stalled: false,
                 footprint_bytes: Default::default(),
                 replaced_base_bytes: Default::default(),
+                clones_on_base: Default::default(),
             }))),
             _ => None,
         }

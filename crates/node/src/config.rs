@@ -175,7 +175,8 @@ impl Config {
 
     pub(crate) fn store(&self, version_if_new: Version) -> baton_store::Config {
         let times = |divisor: Option<NonZeroU32>| divisor.map_or(1, |it| it.get().into());
-        baton_store::Config { version_if_new, ..Default::default() }
+        let memory_bytes = crate::memory::limit_bytes();
+        baton_store::Config { version_if_new, memory_bytes, ..Default::default() }
             .with_caches_divided(times(self.emulate.and_then(|it| it.cache_divisor)))
             .with_sizes_divided(times(self.emulate.and_then(|it| it.size_divisor)))
     }

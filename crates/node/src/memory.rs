@@ -5,14 +5,31 @@
 //! So a thread of its own touches the memory first. A node's allocator never gives any back.
 
 use std::hint::black_box;
+use std::path::Path;
 use std::time::Duration;
 use std::{fs, thread};
+
+use procfs::process::Process;
+use procfs::{Current, Meminfo};
 
 use crate::monitor::Gauge;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Less than a huge page, so that one byte of each piece touches them all.
 const PIECE_BYTES: u64 = 1 << 20;
+
+/// The machine's memory, or less if a control group limits the process. It is 0 if that can't be read.
+pub fn limit_bytes() -> u64 {
+    let groups = Process::myself().and_then(|it| it.cgroups()).map_or(Vec::new(), |it| it.0);
+    let read = |file| fs::read_to_string(format!("/sys/fs/cgroup{file}")).ok()?.trim().parse().ok();
+    let limit = |group: &Path| {
+        let group = group.display();
+        read(format!("{group}/memory.max"))
+            .or_else(|| read(format!("/memory{group}/memory.limit_in_bytes")))
+    };
+    let limits = groups.iter().flat_map(|it| Path::new(&it.pathname).ancestors()).filter_map(limit);
+    limits.fold(Meminfo::current().map_or(0, |it| it.mem_total), u64::min)
+}
 
 /// A cache's size follows its shard's data, so a node with little data takes little.
 pub fn keep_ready(shards: &[Gauge]) -> ! {

@@ -179,6 +179,8 @@ pub struct Description {
     pub footprint_bytes: crate::Since<19, Option<u64>>,
     /// That counts all of a clone's base. A new copy would not need this much of it.
     pub replaced_base_bytes: crate::Since<21, u64>,
+    /// How many clones on the target's shard have that base, this one among them.
+    pub clones_on_base: crate::Since<22, u64>,
 }
 
 impl Description {

@@ -30,7 +30,7 @@ use crate::log::{
     ColdLog, Found, Log, Reader, Root, RootWriter, Segments, Sink, Tail, root_quorum,
 };
 use crate::probe::StoredMark;
-use crate::space::{Footprint, Lease, look_again};
+use crate::space::{Footprint, Lease, RowPrice, look_again};
 use crate::sums::SumKey;
 use crate::{Config, Pool, Roster, ShardStore};
 
@@ -307,8 +307,9 @@ impl<D: Device> Replayed<D> {
                 shards.iter_mut().map(|(it, _)| it).filter(|it| is_its_turn(it)).collect(),
             );
         }
-        for (Self { lease, index, references, .. }, _) in &mut shards {
-            lease.tell(least_demand(index, references.image_size, lease.geometry()));
+        for (Self { lease, index, references, config, .. }, _) in &mut shards {
+            let price = RowPrice::new(config, lease.outlook().capacity_units);
+            lease.tell(least_demand(index, references.image_size, lease.geometry(), price));
         }
         let last_old = shards.iter().rev().find(|(it, _)| !it.is_new);
         let least = last_old.or(shards.last()).map_or(0, |(it, _)| it.lease.shard() + 1);

@@ -33,11 +33,11 @@ cases! {
     #[ignore = "a guest"] paused_guest_misses_a_growth {}
     #[ignore = "needs OVMF"] uefi_large_file {}
     #[ignore = "it writes 300 MiB"] last_block_of_16t {}
-    #[ignore = "slow"] lost_blocks_beyond_the_end { known_bug!("W936" fails with "every byte is good"); }
-    #[ignore = "it waits for set times"] last_sector_is_never_mended { known_bug!("W936" fails with "mends its last block"); }
-    #[ignore = "slow"] snapshots_take_unshown_room { known_bug!("W937" fails with "and the node counts"); }
-    #[ignore = "slow"] revert_accepted_without_room { known_bug!("W937" fails with "a revert with no room was accepted"); }
-    #[ignore = "it writes 150 MiB"] lone_clone_occupies_nothing { known_bug!("W937" fails with "is listed last"); }
+    #[ignore = "slow"] lost_blocks_beyond_the_end {}
+    #[ignore = "it waits for set times"] last_sector_is_never_mended {}
+    #[ignore = "slow"] snapshots_take_unshown_room {}
+    #[ignore = "slow"] revert_accepted_without_room {}
+    #[ignore = "it writes 150 MiB"] lone_clone_occupies_nothing {}
     #[ignore = "slow"] deleted_snapshots_use_up_the_limit { known_bug!("W938" fails with "gets 409"); }
     #[ignore = "slow"] revert_beside_a_node_at_89 { known_bug!("W938" fails with "the revert had not ended"); }
     #[ignore = "slow"] enospc_beside_an_empty_spare { known_bug!("W939" fails with "still get ENOSPC"); }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use baton_api::{self as api, Page, ReplicaState, Search, VolumeHealth};
 use baton_plan::cluster::Stranded;
-use baton_plan::room::footprint_bytes;
+use baton_plan::room::occupied_bytes;
 use baton_proto::limits::REPLICAS;
 use baton_proto::{Condition, Description, Epoch, HostId, Party};
 use futures_util::future::join_all;
@@ -103,11 +103,10 @@ impl VolumeViews {
             }),
             mib => Some(format!("up to {mib} MiB can't be read: no replica has a good copy")),
         };
-        let shared_bytes = description.state.base().map_or(0, |base| base.bytes);
         api::Volume {
             size_bytes: description.state.size_bytes().min(volume.size_bytes()),
             used_bytes: description.used_bytes,
-            occupied_bytes: footprint_bytes(description).saturating_sub(shared_bytes),
+            occupied_bytes: occupied_bytes(description),
             unreadable_bytes,
             owner: owner.map(|grant| roster.host_name(grant.host)),
             generation: owner.map_or(ownership.highest, |grant| grant.generation).0,

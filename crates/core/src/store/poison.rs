@@ -169,6 +169,7 @@ impl<S: Store> Capacity for Poisonable<S> {
 impl<S: Store> Room for Poisonable<S> {
     forward! {
         fn footprint_bytes(&self, volume: VolumeId) -> u64;
+        fn clones_on_base(&self, volume: VolumeId) -> u64;
         fn base_share(&self, volume: VolumeId) -> BaseShare;
         fn growth_by_clone(&self, volume: VolumeId, of: Option<&Snapshot>) -> u64;
         fn expect_size(&mut self, volume: VolumeId, bytes: u64);

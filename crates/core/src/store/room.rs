@@ -11,6 +11,8 @@ pub trait Room {
     /// The room that the replica takes, with what is reserved for it. A clone counts all of its base.
     fn footprint_bytes(&self, volume: VolumeId) -> u64;
     fn base_share(&self, volume: VolumeId) -> BaseShare;
+    /// How many replicas here have its base, itself among them.
+    fn clones_on_base(&self, volume: VolumeId) -> u64;
     /// About how much a clone of the snapshot would take, or with `None` one of the volume itself.
     fn growth_by_clone(&self, volume: VolumeId, of: Option<&Snapshot>) -> u64;
     /// The replica will have this size once its gaps are closed, whether or not that fits.

@@ -426,6 +426,7 @@ impl Model {
             is_fill_stalled: false,
             footprint_bytes: baton_proto::Since(Some(volume.bytes)),
             replaced_base_bytes: Default::default(),
+            clones_on_base: Default::default(),
             is_reshaped: true,
         };
         (current >= 2 && !volume.is_silent).then_some(description)

@@ -359,6 +359,7 @@ fn a_move_is_finished_only_once_the_new_copies_are_whole_or_the_old_are_written_
         is_fill_stalled: false,
         footprint_bytes: Default::default(),
         replaced_base_bytes: Default::default(),
+        clones_on_base: Default::default(),
     };
     let moving = Move { from: vec![shard(3)], to: vec![shard(2)] };
     let decide = |it: &Description| {

@@ -113,6 +113,18 @@ pub fn footprint_bytes(description: &Description) -> u64 {
     description.footprint_bytes.0.unwrap_or(description.used_bytes)
 }
 
+/// The room that a replica accounts for on its node. The clones of a base each have an equal part of it.
+pub fn occupied_bytes(description: &Description) -> u64 {
+    let base = description.state.base().map_or(0, |base| base.bytes);
+    let part = match description.clones_on_base.0 {
+        // Before version 22 no target says.
+        0 => 0,
+        1 => base.saturating_sub(description.replaced_base_bytes.0),
+        clones => base / clones,
+    };
+    footprint_bytes(description).saturating_sub(base) + part
+}
+
 /// The room that a copy takes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Size {

@@ -41,7 +41,9 @@ use crate::layout::{
 };
 use crate::layout::{COLD_START, Cell, EXTENT_UNITS, Geometry, blocks};
 use crate::log::{ColdLog, Data, DirectWrite, Log, Segments, unit_sum};
-use crate::space::{ADMISSION_SLABS, Demand, EMERGENCY_SLABS_MIN, LOG_FLOOR_SLABS, Lease};
+use crate::space::{
+    ADMISSION_SLABS, Demand, EMERGENCY_SLABS_MIN, LOG_FLOOR_SLABS, Lease, RowPrice,
+};
 use crate::sums::{Sum, SumKey};
 use crate::{Config, Stats};
 
@@ -501,7 +503,7 @@ impl<Q: Queue> Engine<Q> {
     ) -> u64 {
         self.reservations.remove(volume);
         self.tell();
-        if bytes <= self.index.get(volume).map_or(0, |it| it.held_bytes()) {
+        if bytes <= self.index.get(volume).map_or(0, |it| it.charged_bytes(self.row_price())) {
             return 0;
         }
         let is_shared = base.is_some_and(|it| self.reservations.has_room_for(it, &self.index));
@@ -1125,18 +1127,23 @@ impl<Q: Queue> Engine<Q> {
     }
 
     fn demand(&self) -> Demand {
+        let price = self.row_price();
         Demand {
             promised_slabs: self.log.promised_slabs(),
             reserved_bytes: self.index.tally().reserved_bytes
-                + self.reservations.bytes(&self.index),
+                + self.reservations.bytes(&self.index, price),
             cushion_slabs: self.limits.cushion_slabs(self.log_length(), self.cold.adopted()),
             stuck_slabs: self.stuck_segments,
             cold_slabs: self.cold.count(),
             is_adopting: self.cold.adopted() > 0,
             is_root_stale: self.log.is_root_stale(&self.lease),
             unusable_drives: self.io.unusable_drives(),
-            ..least_demand(&self.index, self.image_size, self.lease.geometry())
+            ..least_demand(&self.index, self.image_size, self.lease.geometry(), price)
         }
+    }
+
+    pub fn row_price(&self) -> RowPrice {
+        RowPrice::new(&self.config, self.lease.outlook().capacity_units)
     }
 
     /// Logs whatever the index still expects to find in a unit whose direct write has failed.
@@ -1280,13 +1287,14 @@ impl<Q: Queue> Engine<Q> {
 }
 
 /// What a store needs for its index's sake.
-pub fn least_demand(index: &Index, size: ImageSize, geometry: Geometry) -> Demand {
+pub fn least_demand(index: &Index, size: ImageSize, geometry: Geometry, price: RowPrice) -> Demand {
     let image_blocks = size.correct(index.image_blocks());
     // From the start of one checkpoint to the end of the next, with room for the estimate to be low.
     let replayed = (CHECKPOINT_SPACING + 4) * image_blocks / geometry.slab_blocks;
     Demand {
         owed_units: index.tally().units_to_take(),
-        charged_rows: index.tally().buried_rows.max(index.tally().data_rows),
+        row_units: price.bytes(index.tally().data_rows, index.tally().buried_rows)
+            / UNIT_BYTES as u64,
         log_floor_slabs: LOG_FLOOR_SLABS + replayed,
         emergency_slabs: emergency_slabs(image_blocks, geometry),
         ..Demand::default()

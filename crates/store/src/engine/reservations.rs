@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use baton_proto::{BaseId, Time, VolumeId};
 
 use crate::index::{Index, Volume};
+use crate::space::RowPrice;
 
 #[derive(Default)]
 pub struct Reservations(BTreeMap<VolumeId, Reservation>);
@@ -26,8 +27,8 @@ impl Reservations {
         self.0.remove(&volume);
     }
 
-    pub fn bytes(&self, index: &Index) -> u64 {
-        let held = |volume| index.get(volume).map_or(0, Volume::held_bytes);
+    pub fn bytes(&self, index: &Index, price: RowPrice) -> u64 {
+        let held = |volume| index.get(volume).map_or(0, |it| it.charged_bytes(price));
         let (mut own, mut bases) = (0, BTreeMap::new());
         for (&volume, it) in &self.0 {
             match it.base {

@@ -130,8 +130,8 @@ pub struct Demand {
     pub owed_units: u64,
     /// What its copies have yet to take. Guests may still take it first.
     pub reserved_bytes: u64,
-    /// The rows that snapshots have added to its index, or those with data if they are more.
-    pub charged_rows: u64,
+    /// What its index's rows [count as](super::RowPrice).
+    pub row_units: u64,
     pub log_floor_slabs: u64,
     /// What an emergency checkpoint would take, at most.
     pub emergency_slabs: u64,
@@ -534,9 +534,9 @@ impl<D: Device> Ledger<D> {
     }
 
     /// What counts towards fullness. A row takes memory even if it has one loose block, or if its data has
-    /// been trimmed. So a node may have no more of those than it has units.
+    /// been trimmed. So the rows count instead of the data, if their price is higher.
     pub fn charged_units(&self) -> u64 {
-        self.data_units().max(self.sum(|it| it.demand.charged_rows))
+        self.data_units().max(self.sum(|it| it.demand.row_units))
     }
 
     /// How much sooner the node is full because its indexes have raised its logs' floors.

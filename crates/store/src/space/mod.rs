@@ -13,6 +13,7 @@ mod ledger;
 mod pool;
 mod roster;
 mod round_robin;
+mod row_price;
 
 pub use footprint::Footprint;
 pub use label::{DriveLabel, look_again};
@@ -22,3 +23,4 @@ pub use ledger::{
 };
 pub use pool::{DriveSpec, DriveStatus, Pool, PoolError, PoolStatus};
 pub use roster::{BadRoster, Roster};
+pub use row_price::RowPrice;

@@ -13,6 +13,7 @@ use crate::bits::Bits;
 use crate::index::ExtentRef;
 use crate::index::tally::room_blocks;
 use crate::layout::{EXTENT_UNITS, RowId, UNIT_BLOCKS, bytes};
+use crate::space::RowPrice;
 
 /// More than any node holds. A size from elsewhere is cut to this, so that no sum of them overflows.
 pub const FOOTPRINT_BYTES_MAX: u64 = 1 << 50;
@@ -20,14 +21,23 @@ pub const FOOTPRINT_BYTES_MAX: u64 = 1 << 50;
 impl Volume {
     /// With what its state says that its base takes, which is the same on all of its replicas.
     pub fn held_bytes(&self) -> u64 {
-        let (tally, base) = (self.map.tally(), self.replica.state.base());
-        bytes(tally.room_blocks + tally.rows)
-            + base.map_or(0, |it| it.bytes.min(FOOTPRINT_BYTES_MAX))
+        let tally = self.map.tally();
+        bytes(tally.room_blocks + tally.rows) + self.stated_base_bytes()
+    }
+
+    fn stated_base_bytes(&self) -> u64 {
+        self.replica.state.base().map_or(0, |it| it.bytes.min(FOOTPRINT_BYTES_MAX))
+    }
+
+    /// The most that it adds to its node's use: what it holds, or the price of its rows if that is more.
+    pub fn charged_bytes(&self, price: RowPrice) -> u64 {
+        let rows = price.bytes(self.map.tally().data_rows, self.charged_rows());
+        self.held_bytes().max(rows + self.stated_base_bytes())
     }
 
     /// The part of its base's stated size that it needs no more. A base gives up only whole extents.
     pub fn replaced_base_bytes(&self) -> u64 {
-        let stated = self.replica.state.base().map_or(0, |it| it.bytes.min(FOOTPRINT_BYTES_MAX));
+        let stated = self.stated_base_bytes();
         let inherited = self.inherited_extents().filter(|_| !self.is_filling_base());
         let Some(inherited) = inherited.filter(|_| !self.replaced_extents().is_empty()) else {
             return 0;
@@ -225,13 +235,14 @@ impl Volume {
         room_blocks(data, homed) + u64::from(has_page)
     }
 
-    /// About how many more blocks it would take once it was reverted to a snapshot. It goes over the
+    /// About how many more bytes it would be charged once it was reverted to a snapshot. It goes over the
     /// extents as [`held_alone`](Self::held_alone) does.
     pub fn growth_by_revert(
         &self,
         snapshot: Index,
         from: Extent,
         format: Version,
+        price: RowPrice,
     ) -> (i64, Option<Extent>) {
         let since = snapshot + 1..Index::MAX;
         let layers = || self.replica.layers.within(since.clone());
@@ -240,7 +251,14 @@ impl Volume {
         let next = layers().filter_map(too_far).min();
         let range = from..next.unwrap_or(Extent::MAX);
         let extents = self.masks.extents(range.clone(), &since) | self.mapped_extents(range, since);
-        (extents.into_iter().map(|it| self.growth_of_extent(it, snapshot, format)).sum(), next)
+        let (mut blocks, mut rows) = (0, 0);
+        for extent in extents {
+            let growth = self.growth_of_extent(extent, snapshot, format);
+            let had_data = !self.map.extent(self.row_for(extent, Index::MAX)).row.data.is_empty();
+            (blocks, rows) = (blocks + growth, rows + u64::from(growth > 0 && !had_data));
+        }
+        let (held, priced) = (blocks * bytes(1) as i64, price.bytes(rows, 0) as i64);
+        (if rows > 0 && held > 0 { held.max(priced) } else { held }, next)
     }
 
     /// The bytes that a clone of the versions before `end` would take. A large one's are scaled up from a sample.
