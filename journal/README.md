@@ -56,7 +56,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 ## The data path
 
 - [A log with homes](log-with-homes.md): the store, against a pure log, on drives that are large, full and old.
-- [Loose blocks](loose-blocks.md): a snapshot's or a clone's scattered blocks take 4 KiB each.
+- [Loose blocks](loose-blocks.md): a snapshot's or a clone's scattered blocks take 4 KiB each. [The price of a row](row-price.md): how their maps count as room.
 - [Masks of trimmed sectors](sector-masks.md): the edge of a trim is kept beside the map, and needs no room.
 - [A cold log](cold-log.md): why write-back in place overran a virtual disk, and where scattered blocks go instead.
 - [A long log](long-log.md) in its place writes less, and dirties more fresh space. So block devices [adopt segments](adopted-segments.md), and folders only [while the CPU is the limit](adopting-under-load.md). That entry has a write's stages, and what is left of its CPU.

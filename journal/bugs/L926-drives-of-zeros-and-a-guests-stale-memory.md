@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed for drives. The guest's stale memory is open.
 
 ## Who found it
 
@@ -16,10 +16,20 @@ Three small remains of earlier fixes. A node labels drives that read as zeros if
 
 Nothing tells such a drive from a new one. QEMU drops its log of changed pages when a connection closes, and the relay is what keeps that open ([vhost-user-blk](../vhost-user-blk.md)).
 
-## Proposed fix
+## Fix
 
-None is known yet.
+A drive that reads as zeros can be told from a blank one, since it does not give back what is written. Before a drive that seems blank is labelled, the pool writes a header block that no store uses.
+One read must then show both that block, and zeros in the label beside it. Otherwise the drive is left out, or `drive add` is refused.
 
-## Test
+A folder whose files have a length and no label is never a new node's, so no controller approves it as one. Nothing is written to it.
 
-None. None of the three has been staged.
+To ask for `--accept-data-loss` for every block device was rejected: a new drive could then not be added in a recovery without it.
+
+## What it cost
+
+One write and one read for each new block device. A device that is in fact another, blank one at the old path still passes, and then nothing is overwritten.
+A new node whose folder has files of zeros waits until they are deleted.
+
+## Tests
+
+`a_drive_that_only_reads_as_zeros_is_not_labelled_at_a_start_or_when_it_is_added`. The guest's part has not been staged.

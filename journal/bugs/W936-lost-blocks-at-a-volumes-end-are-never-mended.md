@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,18 @@ A volume of 199.5 MiB was salvaged from a part-built copy, and written from end 
 
 A lost MiB is marked whole, past the volume's end too (`core/src/blocks/found.rs`). A write of a partial last block first reads that block (`core/src/agent/piece.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+A fill takes what is lost beyond the volume's end for zeros. A source does the same beyond its own end, since its clone may be larger.
 
-Mark only blocks within the volume, and take a write up to its end as a whole block. Put odd sizes, and the largest, in the store's model and the simulator.
+If the read before a partial write finds the block lost, and the write has all of the block that lies within the volume, the rest is zeros.
+The proposal was never to read such a block. But an agent may not have heard of a growth, and would then erase good data.
 
-## Test
+## What it cost
 
-The cases [`lost_blocks_beyond_the_end`](../../crates/baton/tests/cases/lost_blocks_beyond_the_end.py) and [`last_sector_is_never_mended`](../../crates/baton/tests/cases/last_sector_is_never_mended.py) are expected to fail.
+Nothing. Blocks that an earlier release has marked beyond the end stay marked. Grow the volume to a whole MiB, and write or trim the added space.
+
+## Tests
+
+`a_last_extent_that_was_lost_is_sound_once_the_volumes_own_blocks_are_written` has eight sizes, up to the largest. `a_source_gives_up_no_block_beyond_its_end` and `a_lost_block_is_mended_by_a_write_of_all_that_the_volume_has_of_it`.
+The cases `lost_blocks_beyond_the_end` and `last_sector_is_never_mended`. The store's random model and the simulator still have no volume of the largest size, nor one that ends within a block.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed. For a lone clone, that holds from version 22.
 
 ## Who found it
 
@@ -16,12 +16,16 @@ With a month of daily snapshots, a node counted far more room than its volume wa
 
 A node's ledger also charges for the index, to bound its memory ([K8](K8-trims-of-an-empty-volume.md)). Plans, reservations and reports count in another way (`store/src/space/ledger.rs`, `store/src/index/volume/room.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+Rows have [one price](../row-price.md), which the ledger, a volume's size, a revert's growth and the reservations all use. It falls as a node has more memory for its capacity.
 
-Use the ledger's formula everywhere. Keep a bound on the index, but one that does not bite while memory is ample.
+A target says how many clones on its shard share a base, and `occupied_bytes` has an equal part of that.
 
-## Test
+## What it cost
 
-The cases [`snapshots_take_unshown_room`](../../crates/baton/tests/cases/snapshots_take_unshown_room.py), [`revert_accepted_without_room`](../../crates/baton/tests/cases/revert_accepted_without_room.py) and [`lone_clone_occupies_nothing`](../../crates/baton/tests/cases/lone_clone_occupies_nothing.sh) are expected to fail.
+A node with ample memory may use more of it for rows. See [the decision](../row-price.md#what-is-left) for what is still inexact.
+
+## Tests
+
+`store/tests/it/prices.rs` compares the ledger with volumes' sizes, with up to 128 snapshots. The cases `snapshots_take_unshown_room`, `revert_accepted_without_room` and `lone_clone_occupies_nothing`.
