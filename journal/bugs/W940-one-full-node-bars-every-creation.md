@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,14 @@ With one node of three full, no volume could be created or restored. With that n
 
 Placement does without a node that is down, but not without one that is full (`plan/src/placement.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+If no three shards with room will do, two that are up and have room are enough. The third goes on a full one, and is not the first target. The same holds for a clone that one node has no room for.
 
-Treat a full node as down if its rack or zone has no node with room. The new volume counts as degraded.
+## What it cost
 
-## Test
+The volume is degraded once its third replica falls behind, and a clone keeps its snapshot until that has filled. A full node gets more replicas to catch up on.
 
-The case [`no_creation_beside_a_full_node`](../../crates/baton/tests/cases/no_creation_beside_a_full_node.sh) is expected to fail.
+## Tests
+
+`one_full_rack_of_three_is_done_without_and_two_leave_no_room`, `a_clone_is_made_beside_one_node_of_three_that_has_no_room_for_it`, and the case `no_creation_beside_a_full_node`.

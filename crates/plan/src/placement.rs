@@ -180,10 +180,10 @@ impl Placer {
     }
 
     /// The shards of a new volume, its first target first. They are in three domains, if there are
-    /// three. One may be down, if no other will do. They are counted at once, ahead of their next reports.
+    /// three. The last may be down, or else full, if no other will do. They are counted at once, ahead of
+    /// their next reports.
     pub fn place(&mut self) -> Result<[ShardId; REPLICAS], NoPlace> {
-        let chosen = self.choose().ok_or_else(|| self.why_not())?;
-        Ok(self.settle_on(chosen))
+        self.place_avoiding(&[])
     }
 
     /// The same, on the shards of another disk of its VM, unless one of those should take no more or
@@ -204,7 +204,7 @@ impl Placer {
     fn settle_on(&mut self, mut chosen: [usize; REPLICAS]) -> [ShardId; REPLICAS] {
         chosen.sort_by_key(|&at| {
             let load = &self.slots[at].load;
-            (!load.up, load.weigh(load.targets))
+            (!load.up || !load.has_room(), load.weigh(load.targets))
         });
         self.slots[chosen[0]].load.targets += 1;
         let shards = chosen.map(|at| self.slots[at].shard);
@@ -249,7 +249,8 @@ impl Placer {
         };
         let avoided: Vec<_> = (0..self.slots.len()).filter(is_avoided).collect();
         avoided.iter().for_each(|&at| self.slots[at].load.cramped = true);
-        let shards = self.place();
+        let chosen = self.choose().or_else(|| nth.is_none().then(|| self.choose_beside_full())?);
+        let shards = chosen.map(|it| self.settle_on(it)).ok_or_else(|| self.why_not());
         avoided.iter().for_each(|&at| self.slots[at].load.cramped = false);
         shards
     }
@@ -297,6 +298,23 @@ impl Placer {
         }
         let cost = |at: usize| (!self.slots[at].load.up, self.slots[at].load.replica_cost());
         tried.into_iter().min_by_key(|chosen| chosen.map(cost).into_iter().max())
+    }
+
+    /// Two shards with room take a volume's writes, as they would if the third were down.
+    fn choose_beside_full(&mut self) -> Option<[usize; REPLICAS]> {
+        let anchor = self.cheapest_of_all(Vec::new(), &[], |slot| slot.load.up)?;
+        let taken = [anchor, self.companion(&[anchor], |slot| slot.load.up)?];
+        let is_apart = |at: usize| {
+            let (slot, has_domains) = (&self.slots[at], self.domains() >= REPLICAS);
+            let mut others = taken.iter().map(|&it| &self.slots[it]);
+            others.all(|it| {
+                it.shard.node != slot.shard.node && (it.domain != slot.domain || !has_domains)
+            })
+        };
+        let full =
+            (0..self.slots.len()).filter(|&at| !self.slots[at].load.retiring && is_apart(at));
+        let cost = |&at: &usize| (!self.slots[at].load.up, self.slots[at].load.replica_cost());
+        Some([taken[0], taken[1], full.min_by_key(cost)?])
     }
 
     /// With another anchor than those that have been `tried`.

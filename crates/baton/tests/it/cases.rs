@@ -41,7 +41,7 @@ cases! {
     #[ignore = "slow"] deleted_snapshots_use_up_the_limit { known_bug!("W938" fails with "gets 409"); }
     #[ignore = "slow"] revert_beside_a_node_at_89 { known_bug!("W938" fails with "the revert had not ended"); }
     #[ignore = "slow"] enospc_beside_an_empty_spare { known_bug!("W939" fails with "still get ENOSPC"); }
-    #[ignore = "it writes 150 MiB"] no_creation_beside_a_full_node { known_bug!("W940" fails with "no volume can be created"); }
+    #[ignore = "it writes 150 MiB"] no_creation_beside_a_full_node {}
     #[ignore = "needs 0.3.0"] old_manifest_gets_no_parity {}
     rotten_label_blames_the_key {}
     #[ignore = "it waits for set times"] repeated_finalise_ends_rollback { known_bug!("W942" fails with "there is no way back"); }

@@ -400,6 +400,23 @@ fn a_revert_ends_a_fill_that_waits_only_for_a_dead_node() {
     });
 }
 
+/// W940.
+#[test]
+fn a_clone_is_made_beside_one_node_of_three_that_has_no_room_for_it() {
+    let cluster = TestCluster::with(shape(3));
+    let api = &cluster.api;
+    cluster.process("n3").kill().unwrap();
+    configure(cluster.process("n3"), |config| config.capacity = Some(128 * MIB));
+    cluster.revive("n3");
+    fill(&mut disk(&cluster, "image", GIB), 0, 60 * MIB);
+    api.snapshot("base", &["image"]);
+    api.wait_healthy("image");
+    wait_until("n3 had too little", || {
+        api.get("nodes/n3").ok::<Node>().free_for_copies_bytes < 50 * MIB
+    });
+    assert_ne!(try_to_clone(api, "vm").ok::<Volume>().target.unwrap(), "n3");
+}
+
 #[test]
 fn reverts_that_race_get_only_the_room_that_there_is() {
     let cluster = TestCluster::with(shape(3));

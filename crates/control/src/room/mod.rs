@@ -52,6 +52,7 @@ pub struct Reservation<'a> {
 
 impl Room {
     /// Places a new volume on nodes that each reserve this much for it. Its first target comes first.
+    /// If only two can, the third replica fills once its node has room.
     pub async fn place(
         &self,
         volume: VolumeId,
@@ -82,7 +83,10 @@ impl Room {
             };
             // In one order, or calls that race could each get some of the nodes, and all fail.
             for shard in BTreeSet::from(shards) {
-                if let lacked @ 1.. = reservation.extend_to(shard).await {
+                // The placer comes back to a node that has refused only if no other will do.
+                if !full.contains(&shard.node)
+                    && let lacked @ 1.. = reservation.extend_to(shard).await
+                {
                     least_lacked = least_lacked.min(lacked);
                     full.push(shard.node);
                     continue 'placing;

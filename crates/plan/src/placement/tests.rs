@@ -129,12 +129,20 @@ fn a_node_that_is_down_is_used_only_if_its_rack_has_no_other_and_never_as_the_ta
     assert_eq!(placer.place(), Err(NoPlace::TooFewNodes));
 }
 
+/// W940.
 #[test]
-fn a_full_rack_of_three_leaves_no_room() {
+fn one_full_rack_of_three_is_done_without_and_two_leave_no_room() {
     for full in [Load { room: Account::new(1000, 950), ..IDLE }, Load { cramped: true, ..IDLE }] {
         let mut placer = cluster(3, 3, 1);
         placer.set_load(shard(1), full);
-        assert_eq!(placer.place(), Err(NoPlace::NoRoom));
+        assert!(place(&mut placer, 10).iter().all(|[.., last]| *last == shard(1)));
+        for second in [full, Load::default()] {
+            placer.set_load(shard(2), second);
+            assert_eq!(placer.place(), Err(NoPlace::NoRoom));
+        }
+        let mut placer = cluster(4, 3, 1);
+        placer.set_load(shard(0), full);
+        assert!(!place(&mut placer, 10).concat().contains(&shard(0)));
     }
 }
 
