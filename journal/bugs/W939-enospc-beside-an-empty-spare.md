@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed, but for the first wait.
 
 ## Who found it
 
@@ -16,12 +16,15 @@ One of a volume's nodes was away, and another filled. Writes waited for 30 s and
 
 The planner waits out that time, even for a volume that can't be written (`plan/src/cluster.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+An absent replica is moved at once if its volume is attached, its target misses it too, and another of its nodes is full. Other volumes wait out the grace time.
 
-Rebuild that volume at once, and no others. The first wait would still be over 10 s.
+## What it cost
 
-## Test
+Such a volume is copied even for a short absence, or within a window. Its writes wait for the rebuild, and still get ENOSPC if that takes over 30 s.
+That wait is over the 10 s of the promise.
 
-The case [`enospc_beside_an_empty_spare`](../../crates/baton/tests/cases/enospc_beside_an_empty_spare.sh) is expected to fail.
+## Tests
+
+`only_a_volume_that_cannot_be_written_is_rebuilt_within_the_grace_time`, and the case `enospc_beside_an_empty_spare`.

@@ -79,6 +79,8 @@ pub struct ShardState {
 pub enum Cause {
     /// Its shard has been away for longer than the grace time.
     Lost,
+    /// Its shard is away and another of the volume's is full, so writes have no majority with room.
+    Missed,
     /// It is behind, or is being built, and its node has no room for the rest.
     Starved,
     /// Its shard is full, or nearly.
@@ -234,6 +236,16 @@ impl Cluster {
         } else {
             self.is_starved(shard, description).then_some(Cause::Starved)
         }
+    }
+
+    /// Whether `shard` is away, while another of these refuses writes.
+    pub(crate) fn is_missed(&self, shard: ShardId, shards: &[ShardId]) -> bool {
+        self.shard(shard).is_some_and(|it| it.away.is_some())
+            && shards.iter().any(|&it| self.refuses_writes(it))
+    }
+
+    pub(crate) fn refuses_writes(&self, shard: ShardId) -> bool {
+        self.is_up(shard) && self.load(shard).cramped
     }
 
     fn is_starved(&self, shard: ShardId, description: &Description) -> bool {

@@ -213,7 +213,9 @@ impl Planner {
         // Only a volume's target knows its size, so this finds where the smallest would go.
         let least = u64::from(matches!(cause, Cause::Full | Cause::Filling | Cause::Uneven));
         for &(volume, shards) in volumes {
-            if cause == Cause::Crowded && !self.cluster.is_crowded(shard, &shards) {
+            if (cause == Cause::Crowded && !self.cluster.is_crowded(shard, &shards))
+                || (cause == Cause::Missed && !self.cluster.is_missed(shard, &shards))
+            {
                 continue;
             }
             has_found = true;
@@ -417,12 +419,16 @@ impl Planner {
             description.used_bytes > 0
                 && cluster.place(Cause::Filling, shard, shards, size, |_| true).is_some()
         };
+        let is_missed = cluster.is_missed(shard, &placement.shards)
+            && condition(description, shard) == Some(Condition::Unreachable)
+            && description.state.ownership.owner.is_some();
         match trouble {
             // A move would wait for ever for a replica that can't become current.
             Some(cause) if moving.is_some() && cluster.load(shard).cramped => Some(cause),
             // Enough is leaving already, and then this one has room to catch up.
             Some(Cause::Starved) if !cluster.stays_out_of_room(shard) => None,
             Some(cause) => Some(cause),
+            None if is_missed => Some(Cause::Missed),
             None if moving.is_some() => None,
             // The old replica stays until all the others are whole, so nothing would be gained.
             None if !description.is_whole() => None,
@@ -460,7 +466,7 @@ impl Planner {
     fn free_slots(&self, cause: Cause, from: ShardId, to: ShardId) -> usize {
         let all = self.cluster.policy().copies_per_shard;
         let (slots, in_cluster) = match cause {
-            Cause::Lost | Cause::Starved | Cause::Full => (all, COPIES_MAX),
+            Cause::Lost | Cause::Missed | Cause::Starved | Cause::Full => (all, COPIES_MAX),
             Cause::Removed if !self.cluster.is_up(from) => (all, COPIES_MAX),
             Cause::Removed | Cause::Filling | Cause::Crowded | Cause::Hot => {
                 (all.div_ceil(2), COPIES_MAX / 2)
@@ -561,9 +567,11 @@ impl Planner {
     /// For each cause, the shards that have waited longest.
     fn next_pages(&mut self) -> Vec<Page> {
         let cluster = &self.cluster;
+        let is_any_full = cluster.shards().any(|(shard, _)| cluster.refuses_writes(shard));
         let urgency = |shard| match () {
             () if cluster.is_lost(shard) => Some((Cause::Lost, shard)),
             () if cluster.is_removing(shard) => Some((Cause::Removed, shard)),
+            () if is_any_full && !cluster.is_up(shard) => Some((Cause::Missed, shard)),
             () if cluster.stays_out_of_room(shard) => Some((Cause::Starved, shard)),
             () if cluster.is_full(shard) => Some((Cause::Full, shard)),
             () => cluster.is_filling(shard).then_some((Cause::Filling, shard)),

@@ -40,7 +40,7 @@ cases! {
     #[ignore = "it writes 150 MiB"] lone_clone_occupies_nothing {}
     #[ignore = "slow"] deleted_snapshots_use_up_the_limit { known_bug!("W938" fails with "gets 409"); }
     #[ignore = "slow"] revert_beside_a_node_at_89 { known_bug!("W938" fails with "the revert had not ended"); }
-    #[ignore = "slow"] enospc_beside_an_empty_spare { known_bug!("W939" fails with "still get ENOSPC"); }
+    #[ignore = "slow"] enospc_beside_an_empty_spare {}
     #[ignore = "it writes 150 MiB"] no_creation_beside_a_full_node {}
     #[ignore = "needs 0.3.0"] old_manifest_gets_no_parity {}
     rotten_label_blames_the_key {}

@@ -218,6 +218,7 @@ impl Move {
 fn explain(cause: Cause) -> &'static str {
     match cause {
         Cause::Lost => "was away for too long",
+        Cause::Missed => "was away while another replica's node was full",
         Cause::Starved => "was full",
         Cause::Full => "was running out of room",
         Cause::Removed => "is being removed, or has fewer cores",

@@ -7,6 +7,7 @@ use std::time::Duration;
 use baton_proto::activity::{Activity, Busy, Strain};
 use baton_proto::admin::Zone;
 use baton_proto::{Condition, Description, DiskId, Member, MemberRole, NodeId, Placement, RackId};
+use baton_proto::{Entry, Epoch, Generation, Grant, HostId, Record, Stamp};
 use baton_proto::{ReplicaId, ShardId, State, Time, VolumeId};
 
 use super::{Decision, Move, Planner, is_vacated};
@@ -57,6 +58,7 @@ pub struct Volume {
     /// Those of them that are being built.
     learners: BTreeSet<ShardId>,
     pub moving: Option<Move>,
+    pub is_attached: bool,
     /// Its target never answers.
     pub is_silent: bool,
     /// Its target answers, but no copy gets anywhere.
@@ -137,6 +139,7 @@ impl Model {
             members: shards.into_iter().map(|shard| (shard, bytes)).collect(),
             learners: BTreeSet::new(),
             moving: None,
+            is_attached: false,
             is_silent: false,
             is_uncopyable: false,
             target: shards[0],
@@ -417,6 +420,12 @@ impl Model {
         let founders = volume.heard.shards.map(|shard| (shard, self.rack(shard), DiskId(1)));
         let mut state = State::new(1, founders);
         state.placement = volume.heard.clone();
+        if volume.is_attached {
+            let grant = Grant { generation: Generation(1), host: HostId(1) };
+            for (index, record) in (1..).zip([Record::Offer(grant), Record::Claim(grant)]) {
+                state.apply(&Entry { stamp: Stamp { epoch: Epoch(1), index }, record });
+            }
+        }
         let description = Description {
             state,
             replicas,

@@ -129,3 +129,17 @@ fn a_filling_node_is_relieved_long_before_it_is_full_though_the_cluster_is_never
         assert!(!causes.is_empty() && causes.iter().all(|it| *it == (Cause::Filling, shard(3))));
     }
 }
+
+/// W939.
+#[test]
+fn only_a_volume_that_cannot_be_written_is_rebuilt_within_the_grace_time() {
+    let mut model = Model::new(5, 5);
+    let [blocked, detached, served] =
+        [[0, 1, 2], [0, 1, 2], [0, 2, 3]].map(|nodes| model.add(nodes.map(shard), 10));
+    [blocked, served].into_iter().for_each(|it| model.volumes[it].is_attached = true);
+    model.set_up(0, false);
+    model.node(1).ballast = 980;
+    model.run(POLICY.grace.as_secs() / 2);
+    let is_rebuilt = |volume| !model.is_on(volume, 0);
+    assert_eq!([blocked, detached, served].map(is_rebuilt), [true, false, false]);
+}
