@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,14 @@ One small node was full, and the two others were 40% full. One of those was kill
 
 `may_yet_have_room` (`core/src/replication/target/followers/standing.rs`) counts only voters. The new replica has room and no vote.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+A write also waits if a majority of the placed replicas has room, counting one that is being built, is in reach and has not stopped for room.
 
-Count a learner that is in reach and has room as one that may yet make a majority.
+## What it cost
 
-## Test
+Beside a long rebuild, a write waits for its 30 s before it gets ENOSPC.
 
-The case [`enospc_beside_a_rebuild`](../../crates/baton/tests/cases/enospc_beside_a_rebuild.py) is expected to fail.
+## Tests
+
+The case `enospc_beside_a_rebuild`.

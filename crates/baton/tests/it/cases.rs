@@ -105,7 +105,7 @@ cases! {
     #[ignore = "slow"] worker_keeps_its_first_ca { known_bug!("H1145" fails with "no backup in"); }
     #[ignore = "slow"] status_misses_a_blocked_log {}
     #[ignore = "it sets up five machines"] log_filter_drops_audit_lines {}
-    #[ignore = "slow"] enospc_beside_a_rebuild { known_bug!("W1107" fails with "with two nodes under half full"); }
+    #[ignore = "slow"] enospc_beside_a_rebuild {}
     #[ignore = "a guest"] ended_link_becomes_a_file {}
     #[ignore = "a guest"] device_inherits_settings {}
     #[ignore = "slow"] refusals_block_other_queues { known_bug!("T1102" fails with "in a queue of its own"); }

@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use baton_proto::peer::{Health, Space};
-use baton_proto::{Member, ReplicaId, is_quorum};
+use baton_proto::{Member, ReplicaId, ShardId, is_quorum};
 
 use super::{Follower, Followers};
 use crate::context::Context;
@@ -133,7 +133,7 @@ impl Followers {
     }
 
     /// Whether a majority would have the room, if the members that have lately gone away or stopped
-    /// flushing came back with some.
+    /// flushing came back with some, or those that are being built had their votes.
     pub fn may_yet_have_room(
         &self,
         cx: &Context,
@@ -141,7 +141,7 @@ impl Followers {
         need: Need,
         fits_behind: impl Fn(ReplicaId) -> bool,
     ) -> bool {
-        is_quorum(&group.members, |member| match (self.get(member.id), cx.peers.reach(member)) {
+        let may_have = |member: &Member| match (self.get(member.id), cx.peers.reach(member)) {
             (None, _) => need.is_met_at(cx.health().space.max(cx.store.health(cx.now).space)),
             (Some(_), None) => missed_for(cx, member) < Some(AWAY_FOR_GOOD),
             (Some(follower), Some(peer)) => {
@@ -150,7 +150,16 @@ impl Followers {
                     && follower.has_room(group, health, need, &fits_behind)
                     && Duration::from_micros(health.flush_us.into()) < AWAY_FOR_GOOD
             }
-        })
+        };
+        let is_being_built = |it: &Member| {
+            cx.peers.reach(it).is_some() && self.get(it.id).is_some_and(|it| !it.waits_for_room)
+        };
+        let will_have = |shard: &&ShardId| {
+            let mut members = group.members.iter().filter(|it| it.shard == **shard);
+            members.any(|it| (it.is_voter() || is_being_built(it)) && may_have(it))
+        };
+        is_quorum(&group.members, may_have)
+            || group.placed.iter().filter(will_have).count() > group.placed.len() / 2
     }
 
     fn judge(&self, cx: &Context, group: &Group, follower: &Follower) -> Standing {
