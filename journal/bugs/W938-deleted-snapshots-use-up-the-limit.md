@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,17 @@ With one node of three down, an image was cloned as Cinder does it: snapshot, cl
 
 A clone's or revert's copying waits for every replica, and its snapshot counts until then (`core/src/replication/target/filled.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+When a volume is at its limit of snapshots, the controller ends the 16 oldest fills from deleted ones, as [H446](H446-a-clone-waits-for-a-dead-node.md) does for a revert. A target agrees only if a majority has been filled and whole for 3 s.
+A new clone does the same at the limit of pins.
 
-When the limit would refuse a snapshot, end the oldest copyings that a majority has completed, as for [H446](H446-a-clone-waits-for-a-dead-node.md). Excuse a revert's replica once it stops for room, as for [H772](H772-a-revert-waits-for-a-node-that-is-just-full.md).
+A voter whose revert has stopped for room now says so to its target, as one does whose repair has. The revert goes on without it after the same 3 s.
 
-## Test
+## What it cost
 
-The cases [`deleted_snapshots_use_up_the_limit`](../../crates/baton/tests/cases/deleted_snapshots_use_up_the_limit.py) and [`revert_beside_a_node_at_89`](../../crates/baton/tests/cases/revert_beside_a_node_at_89.sh) are expected to fail.
+A clone whose fill is ended so has two copies until its third node is back, and its source may be erased meanwhile.
+
+## Tests
+
+The cases `deleted_snapshots_use_up_the_limit` and `revert_beside_a_node_at_89`. The limit of pins has none.

@@ -199,6 +199,7 @@ impl Controller {
             &holds,
             &snapshot_exports,
             &standby_guard,
+            &clones,
         );
         let exports = Exports::new(
             &catalog,

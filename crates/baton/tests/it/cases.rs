@@ -38,8 +38,8 @@ cases! {
     #[ignore = "slow"] snapshots_take_unshown_room {}
     #[ignore = "slow"] revert_accepted_without_room {}
     #[ignore = "it writes 150 MiB"] lone_clone_occupies_nothing {}
-    #[ignore = "slow"] deleted_snapshots_use_up_the_limit { known_bug!("W938" fails with "gets 409"); }
-    #[ignore = "slow"] revert_beside_a_node_at_89 { known_bug!("W938" fails with "the revert had not ended"); }
+    #[ignore = "slow"] deleted_snapshots_use_up_the_limit {}
+    #[ignore = "slow"] revert_beside_a_node_at_89 {}
     #[ignore = "slow"] enospc_beside_an_empty_spare {}
     #[ignore = "it writes 150 MiB"] no_creation_beside_a_full_node {}
     #[ignore = "needs 0.3.0"] old_manifest_gets_no_parity {}

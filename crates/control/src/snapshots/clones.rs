@@ -10,8 +10,8 @@ use baton_api as api;
 use baton_proto::admin::Done;
 use baton_proto::planted::Bug;
 use baton_proto::{
-    Extents, Generation, Outcome, Placement, Record, Remnant, ShardId, Since, SnapshotId, State,
-    Version, VolumeId,
+    Extents, Generation, Outcome, Pin, Placement, Reader, Record, Remnant, ShardId, Since,
+    SnapshotId, State, Version, VolumeId,
 };
 use futures_util::future::join_all;
 
@@ -31,6 +31,9 @@ use crate::snapshots::keepers::{Keepers, taken};
 /// Half of what a call may take.
 const COUNT_TIMEOUT: Duration = Duration::from_secs(3);
 const TOLD_AT_ONCE: usize = 128;
+/// How many fills are ended when their source is at a limit, and how long each may take.
+const ENDED_AT_ONCE: usize = 16;
+const END_TIMEOUT: Duration = Duration::from_secs(2);
 
 part! {
     pub struct Clones {
@@ -117,9 +120,15 @@ impl Clones {
             Outcome::Applied | Outcome::Repeated => {
                 Ok(self.targets.extents(&volume, snapshot).await?)
             }
-            Outcome::TooMany => Err(Failure::TooManyPins(
-                clone.from.clone().map(|it| it.snapshot).unwrap_or_default(),
-            )),
+            Outcome::TooMany => {
+                let state = self.targets.describe(&volume).await?.description.state;
+                if self.end_fills(state.snapshots.pins()).await {
+                    return Err(CONTENDED);
+                }
+                Err(Failure::TooManyPins(
+                    clone.from.clone().map(|it| it.snapshot).unwrap_or_default(),
+                ))
+            }
             _ => Err(CONTENDED),
         })
     }
@@ -280,14 +289,41 @@ impl Clones {
     /// so it does nothing else.
     async fn end_fill(&self, volume: &Volume, snapshot: SnapshotId) -> Result<State> {
         let (generation, footprint_bytes) = Default::default();
-        self.targets
-            .commit(volume, Record::Revert { snapshot, generation, footprint_bytes })
-            .await?;
+        let revert = Record::Revert { snapshot, generation, footprint_bytes };
+        self.targets.commit(volume, revert).await?;
         let state = self.targets.describe(volume).await?.description.state;
         match state.snapshots.origin() {
             Some(_) => Err(Failure::Filling(volume.name.clone())),
             None => Ok(state),
         }
+    }
+
+    /// For a volume that can have no more snapshots. A deleted one counts while clones fill from it, and they
+    /// wait for all of their replicas. So it ends the oldest such fills, if they wait only for a laggard.
+    /// Returns whether it has ended any.
+    pub async fn free_a_snapshot(&self, state: &State) -> bool {
+        let snapshots = &state.snapshots;
+        let pins_of = |id| snapshots.pins().iter().filter(move |it| it.snapshot == id);
+        let is_freeable = |id: &SnapshotId| {
+            snapshots.get(*id).is_none() && pins_of(*id).all(|it| clone_of(it).is_some())
+        };
+        let oldest = snapshots.kept().iter().map(|it| it.id).filter(is_freeable);
+        let pins = Vec::from_iter(oldest.flat_map(pins_of).copied());
+        self.end_fills(&pins).await
+    }
+
+    async fn end_fills(&self, pins: &[Pin]) -> bool {
+        let end = async |(id, snapshot): (VolumeId, SnapshotId)| {
+            let clone = self.catalog.volume(id).await?.ok_or(CONTENDED)?;
+            self.end_fill(&clone, snapshot).await?;
+            self.tend(&id.0.to_string()).await
+        };
+        let clones = pins.iter().filter_map(|it| Some((clone_of(it)?, it.snapshot)));
+        let ends: Vec<_> = clones
+            .take(ENDED_AT_ONCE)
+            .map(|it| tokio::time::timeout(END_TIMEOUT, end(it)))
+            .collect();
+        join_all(ends).await.iter().any(|it| matches!(it, Ok(Ok(()))))
     }
 
     async fn is_being_promoted(&self, volume: &Volume) -> Result<bool> {
@@ -369,6 +405,13 @@ impl Clones {
             }
             _ => Err(CONTENDED),
         }
+    }
+}
+
+fn clone_of(pin: &Pin) -> Option<VolumeId> {
+    match pin.reader {
+        Reader::Clone(clone) => Some(clone),
+        Reader::Host(_) => None,
     }
 }
 

@@ -27,6 +27,7 @@ use baton_proto::planted::Bug;
 use baton_proto::{Generation, HostId, Label, Record, SnapshotId, State, Take, VolumeId};
 use futures_util::future::{join_all, try_join_all};
 
+use self::clones::Clones;
 use self::exports::SnapshotExports;
 use self::holds::Holds;
 use self::keepers::{Keepers, taken};
@@ -73,6 +74,7 @@ part! {
         holds: Arc<Holds>,
         snapshot_exports: Arc<SnapshotExports>,
         standby_guard: Arc<StandbyGuard>,
+        clones: Arc<Clones>,
     }
 }
 
@@ -225,7 +227,10 @@ impl Snapshots {
     ) -> Result<Snapshot> {
         for (volume, state) in volumes.iter().zip(states) {
             if state.snapshots.is_full() {
-                return Err(Failure::TooManySnapshots(volume.name.clone()));
+                return Err(match self.clones.free_a_snapshot(state).await {
+                    true => CONTENDED,
+                    false => Failure::TooManySnapshots(volume.name.clone()),
+                });
             }
             self.keepers.check_room(volume, "after a snapshot even an overwrite needs room")?;
         }

@@ -384,12 +384,18 @@ impl Replica {
 
     pub fn lack_room_to_fill(&mut self, cx: &mut Context) {
         self.group.note_fill_in_vain(cx);
+        let is_revert =
+            self.group.state(cx).snapshots.origin().is_some_and(|it| it.source.is_none());
+        let is_voter = self.group.member(self.group.me).is_some_and(|it| it.is_voter());
+        if is_revert && self.is_active() {
+            self.repairing(cx, |_, _, group| group.revert_lacks_room = is_voter);
+        }
     }
 
     /// A copy can become whole by no fetch of its own, once other clones have filled its base.
     pub fn review_copy(&mut self, cx: &mut Context) {
         if self.is_active() {
-            self.repairing(cx, |_, _, _| {});
+            self.repairing(cx, |_, _, group| group.revert_lacks_room = false);
             self.settle(cx);
         }
     }
@@ -572,12 +578,12 @@ impl Replica {
         step: impl FnOnce(&mut Repair, &mut Context, &mut Group),
     ) {
         let Self { group, repair, election, target, .. } = self;
-        let before = (group.repaired, group.is_whole, group.waits_for_room);
+        let before = (group.repaired, group.is_whole, group.lacks_room());
         step(repair, cx, group);
         if !(group.repaired && group.is_whole) {
             group.review_copy(cx);
         }
-        if (group.repaired, group.is_whole, group.waits_for_room) == before {
+        if (group.repaired, group.is_whole, group.lacks_room()) == before {
             return;
         }
         if let Some(target) = target {

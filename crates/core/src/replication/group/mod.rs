@@ -57,6 +57,8 @@ pub struct Group {
     pub has_lost_blocks: bool,
     /// Repair has declined a patch for want of room, and has found none since.
     pub waits_for_room: bool,
+    /// It votes, and its revert has stopped for want of room.
+    pub revert_lacks_room: bool,
     /// Its repair has no room for the writes in its gaps, and has yet to take all of the trims there.
     pub seeks_trims: bool,
     /// Since when it has got no further with the origin of this version.
@@ -112,6 +114,7 @@ impl Group {
             whole_at: flushed_at,
             has_lost_blocks: false,
             waits_for_room: false,
+            revert_lacks_room: false,
             seeks_trims: false,
             fill_stalled_since: None,
             fate: Fate::Lives,
@@ -223,6 +226,10 @@ impl Group {
     /// The version of its origin's blocks, if it has one.
     pub fn origin_version(&self, cx: &Context) -> Option<Index> {
         self.state(cx).snapshots.origin().map(|origin| origin.version)
+    }
+
+    pub fn lacks_room(&self) -> bool {
+        self.waits_for_room || self.revert_lacks_room
     }
 
     pub fn note_fill_in_vain(&mut self, cx: &Context) {

@@ -50,7 +50,7 @@ impl Group {
             repaired,
             is_whole,
             mark: None,
-            waits_for_room: baton_proto::Since(self.waits_for_room),
+            waits_for_room: baton_proto::Since(self.lacks_room()),
             is_urgent: applied_in < self.epoch() || applied < self.last_change,
         })
     }

@@ -6,7 +6,7 @@
 //! room to catch up, if the snapshot is deleted: only the revert's end can then free that room.
 //!
 //! Once a majority has been filled and whole for a while, a revert also goes on without a member that
-//! is full or can't flush. And the next revert waits for nobody, not even in a clone.
+//! has no room to fill, or can't flush. And the next revert waits for nobody, not even in a clone.
 
 use baton_proto::peer::Space;
 use baton_proto::{Index, Member, Record, ReplicaId, Time, is_quorum};
@@ -50,10 +50,10 @@ impl Target {
         let is_filled = |member: &Member| self.filled.members.contains(&member.id);
         let is_excused = |member: &Member| {
             let (follower, peer) = (self.followers.get(member.id), cx.peers.reach(member));
-            let waits_for_room = follower.map_or(group.waits_for_room, |it| it.waits_for_room);
+            let waits_for_room = follower.map_or(group.lacks_room(), |it| it.waits_for_room);
             let is_away = member.id != group.me && peer.is_none();
             let space = peer.map_or(cx.health(), |it| it.health()).space;
-            let cannot_store = space >= Space::Low || is_stuck(cx, member);
+            let cannot_store = space >= Space::Low || waits_for_room || is_stuck(cx, member);
             is_revert && (is_away || (frees_room && waits_for_room) || (has_waited && cannot_store))
         };
         if is_quorum(&group.members, is_filled)
