@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,14 @@ On a cluster from 0.2.0 with a dead node, `upgrade finalise --without` was refus
 
 The refused call still lets the cluster go on to version 20 once that node starts. The repeat then finds no wait to end, and asks for the newest version (`baton/src/upgrade.rs`, `control/src/waiting.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+A controller forgets the names as it refuses the call. While it answers that the wait will end by itself, it keeps them for 6 s after each try.
 
-A refused call leaves nothing behind.
+## What it cost
 
-## Test
+The names of several calls no longer add up, so one call must name every dead member. A repeat of a call that has succeeded still goes on to the newest version.
 
-The case [`repeated_finalise_ends_rollback`](../../crates/baton/tests/cases/repeated_finalise_ends_rollback.sh) is expected to fail.
+## Tests
+
+`a_refused_call_passes_no_node_over_so_its_repeat_goes_no_further`, and the case `repeated_finalise_ends_rollback`.

@@ -74,7 +74,7 @@ pub enum Holdup {
     OlderBuilds(String),
     #[error(
         "nothing is heard from {0}. Start each on this build. If one is dead, run `baton upgrade \
-         finalise --without NAME`"
+         finalise --without NAME`, which must name all that are"
     )]
     Absent(String),
     #[error("an older build may still dial from {0}, which takes a few seconds to rule out")]
@@ -98,7 +98,7 @@ part! {
     }
     owns {
         stage: watch::Sender<Stage>,
-        without: Mutex<Vec<String>>,
+        without: Mutex<Option<(Vec<String>, Instant)>>,
     }
 }
 
@@ -156,7 +156,8 @@ impl Waiting {
             Some(Format(version)) if version.is_served() => return Ok(None),
             Some(_) => {}
         }
-        let without = self.without.lock().clone();
+        let without = self.without.lock().clone().filter(|(_, until)| Instant::now() < *until);
+        let without = without.map(|(names, _)| names).unwrap_or_default();
         let members = self.versions.call_roll(&mut transaction, &without).await?;
         let holdup = match self.continuity.examine().await? {
             Ok(answers) => judge(&members, self.is_enough(answers, &members), hosts_time),
@@ -193,16 +194,18 @@ impl Waiting {
         }
     }
 
-    /// For `upgrade finalise`. From now on this controller waits for none of these members that is away.
+    /// For `upgrade finalise`. This controller waits for none of these members that is away, until the call
+    /// is refused, or is no longer repeated. Were the wait to end after that, a later call would find none
+    /// to end, and go on to the newest version.
     pub async fn end_without(&self, names: &[String]) -> Result<()> {
         if self.holdup().is_some() {
             self.versions.check_names(names)?;
-            let mut without = self.without.lock();
-            without.retain(|it| !names.contains(it));
-            without.extend_from_slice(names);
+            *self.without.lock() = Some((names.to_vec(), Instant::now() + 2 * CALL_WAIT));
         }
         self.await_stage(|it| !matches!(it, Stage::Waiting(_))).await;
-        self.holdup().map_or(Ok(()), |it| Err(Failure::Unfinalisable(it)))
+        let Some(holdup) = self.holdup() else { return Ok(()) };
+        self.without.lock().take_if(|_| !holdup.ends_by_itself());
+        Err(Failure::Unfinalisable(holdup))
     }
 
     /// Whether an ordinary call may begin. One that `mends_catalog` need not wait for the finishing.

@@ -44,7 +44,7 @@ cases! {
     #[ignore = "it writes 150 MiB"] no_creation_beside_a_full_node {}
     #[ignore = "needs 0.3.0"] old_manifest_gets_no_parity {}
     rotten_label_blames_the_key {}
-    #[ignore = "it waits for set times"] repeated_finalise_ends_rollback { known_bug!("W942" fails with "there is no way back"); }
+    #[ignore = "it waits for set times"] repeated_finalise_ends_rollback {}
     join_again_ignores_options {}
     bad_zone_name_sticks {}
     bad_cores_stick {}

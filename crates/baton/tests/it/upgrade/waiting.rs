@@ -221,6 +221,22 @@ fn a_dead_node_is_passed_over_and_follows_on_any_build_that_knows_the_version() 
     assert_eq!(first_byte(&uri), 2);
 }
 
+/// W942.
+#[test]
+fn a_refused_call_passes_no_node_over_so_its_repeat_goes_no_further() {
+    let (folder, etcd) = (temporary_folder(), Etcd::start());
+    let (site, _) = site_at(19, folder.path(), &etcd);
+    let (cluster, control) = (&site.cluster, site.cluster.process("c1"));
+    site.kill_all();
+    site.start_on(NEW, &Vec::from_iter(all_but("n3").into_iter().filter(|it| *it != "n2")));
+    wait_until_it_says(control, "nothing is heard from");
+    cluster.baton("upgrade finalise --without n3").failed(4, "n2");
+    site.start_on(NEW, &["n2"]);
+    wait_until_it_says(control, "nothing is heard from node n3.");
+    let said = cluster.baton("upgrade finalise --without n3").ok();
+    assert!(said.contains(&format!("at version {SERVED}.")), "{said}");
+}
+
 #[test]
 fn a_host_that_is_off_is_waited_for_a_while_and_follows_when_it_returns() {
     let (folder, etcd) = (temporary_folder(), Etcd::start());
