@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,16 @@ A node rebooted, and could not reach one of its peers. The other two served on. 
 
 One replica's wait after a reboot is reported as its volume's (`control/src/members/tally.rs`, `control/src/nodes/doubts.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+A volume with one replica in doubt is not held if a target on another shard serves it without that replica. The reports show that: the target misses the rebooted shard, or else reaches the shards that this one misses.
 
-Call a volume held only if it has no target that serves.
+The proposal was to go by any target that serves. But a target counts a rebooted replica towards its majority, so held volumes would have passed for served.
 
-## Test
+## What it cost
 
-The case [`status_calls_served_volumes_held`](../../crates/baton/tests/cases/status_calls_served_volumes_held.sh) is expected to fail.
+Reports say whom a shard misses, not a volume. So a served volume can still be called held while both shards also miss some fourth node.
+
+## Tests
+
+`a_rebooted_replica_holds_up_its_volume_only_if_the_other_two_are_apart`, and the case `status_calls_served_volumes_held`.

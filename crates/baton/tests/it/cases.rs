@@ -49,7 +49,7 @@ cases! {
     bad_zone_name_sticks {}
     bad_cores_stick {}
     check_passes_a_busy_drive { known_bug!("W943" fails with "node check passes a drive"); }
-    #[ignore = "it waits for set times"] status_calls_served_volumes_held { known_bug!("W944" fails with "status says that they are held"); }
+    #[ignore = "it waits for set times"] status_calls_served_volumes_held {}
     #[ignore = "a guest"] moved_guest_stays_paused_unnamed { known_bug!("W945" fails with "a guest paused" | "does not name"); }
     #[ignore = "a guest"] plain_guest_paused_unnamed {}
     #[ignore = "a guest"] why_misses_a_paused_guest {}

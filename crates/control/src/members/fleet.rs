@@ -324,7 +324,7 @@ impl Fleet {
     }
 
     pub fn reports(&self) -> Reports {
-        Reports::new(self.sightings().into_iter().map(|(_, it)| it.report).collect())
+        Reports::new(self.sightings().into_iter().map(|(shard, it)| (shard, it.report)))
     }
 
     /// The highest volume id in any shard's latest report.

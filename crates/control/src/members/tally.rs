@@ -1,14 +1,14 @@
 //! Counting volumes from the shards' reports. Up to three replicas speak of each volume, and two
 //! targets for a moment after a handover. So every figure is the size of a set, and never a sum.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use baton_proto::VolumeId;
-use baton_proto::admin::{Report, Sample};
+use baton_proto::admin::{Report, Sample, Served};
+use baton_proto::{ShardId, VolumeId};
 
 /// The latest report of each shard that is up, all taken at one instant.
-pub struct Reports(Vec<Arc<Report>>);
+pub struct Reports(BTreeMap<ShardId, Arc<Report>>);
 
 /// The volumes of some kind.
 pub struct Tally {
@@ -66,30 +66,65 @@ impl Tally {
 }
 
 impl Reports {
-    pub fn new(reports: Vec<Arc<Report>>) -> Self {
-        Self(reports)
+    pub fn new(reports: impl IntoIterator<Item = (ShardId, Arc<Report>)>) -> Self {
+        Self(reports.into_iter().collect())
     }
 
     /// Of a kind that only a volume's target reports.
     pub fn by_targets(&self, of: fn(&Report) -> &Sample) -> Tally {
-        let unlisted = self.0.iter().map(|it| unlisted(of(it))).sum();
+        let unlisted = self.0.values().map(|it| unlisted(of(it))).sum();
         Tally { listed: self.listed(of).collect(), unlisted }
     }
 
     /// Of a kind that any of its replicas may report.
     pub fn by_replicas(&self, of: fn(&Report) -> &Sample) -> Tally {
-        at_least(self.listed(of).collect(), self.0.iter().map(|it| of(it)))
+        at_least(self.listed(of).collect(), self.0.values().map(|it| of(it)))
+    }
+
+    /// The volumes whose I/O waits for a rebooted replica. That replica speaks only of whom it can reach,
+    /// and the other two may well reach each other.
+    pub fn held_in_doubt(&self) -> Tally {
+        let mut doubters = BTreeMap::<_, Vec<_>>::new();
+        for (&shard, report) in &self.0 {
+            report
+                .in_doubt
+                .first
+                .iter()
+                .for_each(|it| doubters.entry(*it).or_default().push(shard));
+        }
+        let mut held = BTreeSet::from_iter(doubters.keys().copied());
+        for (&target, report) in self.0.iter().filter(|_| !doubters.is_empty()) {
+            let degraded = BTreeSet::from_iter(&report.degraded.first);
+            for Served { volume, .. } in &report.served.0 {
+                if let Some(&[doubter]) = doubters.get(volume).map(Vec::as_slice)
+                    && self.does_without(target, doubter, degraded.contains(volume))
+                {
+                    held.remove(volume);
+                }
+            }
+        }
+        held.extend(self.listed(|it| &it.in_doubt_for_good.0));
+        at_least(held, self.0.values().map(|it| &it.in_doubt))
+    }
+
+    /// Whether a target that is in touch with a majority has the third voter in it.
+    fn does_without(&self, target: ShardId, doubter: ShardId, is_degraded: bool) -> bool {
+        let misses = |shard| self.0[&target].missed.0.iter().any(|(it, _)| *it == shard);
+        let Report { missed, stuck_peers, .. } = &*self.0[&doubter];
+        let reaches_third =
+            !missed.0.is_empty() && (!is_degraded || missed.0.iter().all(|(it, _)| !misses(*it)));
+        target != doubter && stuck_peers.0.is_empty() && (misses(doubter) || reaches_third)
     }
 
     /// `unheld` are the volumes with no replica left to speak of them.
     pub fn service(&self, unheld: BTreeSet<VolumeId>) -> Service {
         // A target counts a rebooted replica towards its majority, though that confirms nothing yet.
-        let waiting = BTreeSet::from_iter(self.listed(|it| &it.in_doubt));
+        let waiting = self.held_in_doubt().listed;
         let mut degraded = self.by_targets(|it| &it.degraded);
         degraded.listed.retain(|it| !waiting.contains(it));
 
         let (mut served, mut snapshots, mut filling) = (Ids::default(), 0, 0);
-        for it in self.0.iter().flat_map(|report| &report.served.0) {
+        for it in self.0.values().flat_map(|report| &report.served.0) {
             if !waiting.contains(&it.volume) && served.insert(it.volume) {
                 snapshots += u64::from(it.snapshots);
                 filling += u64::from(it.is_filling);
@@ -105,12 +140,12 @@ impl Reports {
             snapshots,
             filling,
             degraded,
-            unavailable: at_least(lost, self.0.iter().map(|it| &it.leaderless)),
+            unavailable: at_least(lost, self.0.values().map(|it| &it.leaderless)),
         }
     }
 
     fn listed(&self, of: fn(&Report) -> &Sample) -> impl Iterator<Item = VolumeId> {
-        self.0.iter().flat_map(move |report| &of(report).first).copied()
+        self.0.values().flat_map(move |report| &of(report).first).copied()
     }
 }
 
@@ -130,7 +165,7 @@ fn at_least<'a>(listed: BTreeSet<VolumeId>, samples: impl Iterator<Item = &'a Sa
 
 #[cfg(test)]
 mod tests {
-    use baton_proto::admin::Served;
+    use baton_proto::{NodeId, Since};
 
     use super::*;
 
@@ -145,7 +180,27 @@ mod tests {
                 tell(&mut reports[(id as usize + rank) % SHARDS], VolumeId(id), rank);
             }
         }
-        Reports::new(reports.into_iter().map(Arc::new).collect())
+        Reports::new((0..).map(shard).zip(reports.into_iter().map(Arc::new)))
+    }
+
+    fn shard(node: u64) -> ShardId {
+        ShardId { node: NodeId(node), index: 0 }
+    }
+
+    /// W944. Node 0 has the target, and node 2 has rebooted.
+    #[test]
+    fn a_rebooted_replica_holds_up_its_volume_only_if_the_other_two_are_apart() {
+        let unavailable = |target_misses: &[u64], rebooted_misses: u64| {
+            let missed = |nodes: &[u64]| Since(nodes.iter().map(|it| (shard(*it), 9)).collect());
+            let mut target = Report { missed: missed(target_misses), ..Report::default() };
+            let mut rebooted = Report { missed: missed(&[rebooted_misses]), ..Report::default() };
+            target.add_served(served(VolumeId(1)));
+            target.degraded.add(VolumeId(1));
+            rebooted.in_doubt.add(VolumeId(1));
+            let reports = Reports::new([(shard(0), target.into()), (shard(2), rebooted.into())]);
+            reports.service(BTreeSet::new()).unavailable.count()
+        };
+        assert_eq!([unavailable(&[2], 0), unavailable(&[], 1), unavailable(&[1], 1)], [0, 0, 1]);
     }
 
     /// W85
@@ -208,7 +263,8 @@ mod tests {
             let sample = Sample { count: 300, first: (from..from + 64).map(VolumeId).collect() };
             Arc::new(Report { leaderless: sample, ..Report::default() })
         };
-        let service = Reports::new(vec![report(0), report(100)]).service(BTreeSet::new());
+        let service =
+            Reports::new([0, 100].map(|it| (shard(it), report(it)))).service(BTreeSet::new());
         assert_eq!(service.unavailable.count(), 300);
     }
 }

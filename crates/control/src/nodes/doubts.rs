@@ -36,11 +36,7 @@ impl Doubts {
         api::Doubts {
             nodes: self.node_names(&doubtful),
             boots: doubtful.iter().map(|(_, it)| it.report.boot.to_string()).collect(),
-            volumes: named(
-                &self.catalog,
-                &self.fleet.reports().by_replicas(|report| &report.in_doubt),
-            )
-            .await,
+            volumes: named(&self.catalog, &self.fleet.reports().held_in_doubt()).await,
             risk: RISK.into(),
         }
     }
@@ -85,7 +81,7 @@ impl Doubts {
     pub async fn problems(&self) -> Vec<Problem> {
         let reports = self.fleet.reports();
         let for_good = reports.by_replicas(|report| &report.in_doubt_for_good.0);
-        let for_now = reports.by_replicas(|report| &report.in_doubt).without(&for_good);
+        let for_now = reports.held_in_doubt().without(&for_good);
         let unwitnessed = reports.by_replicas(|report| &report.unwitnessed);
         // The controller's word may be all that these lack, and that risks nothing.
         if self.catalog.guard().check() == Err(CatalogError::Unconfirmed)

@@ -136,8 +136,7 @@ impl VolumeProblems {
 
     /// The volumes that have two replicas running, and wait after a reboot or for a vote.
     fn count_held_up(&self, reports: &Reports) -> u64 {
-        let (in_doubt, sightings) =
-            (reports.by_replicas(|it| &it.in_doubt), self.fleet.sightings());
+        let (in_doubt, sightings) = (reports.held_in_doubt(), self.fleet.sightings());
         let awaited = sightings.iter().flat_map(|(_, it)| &it.report.awaited_voters.0);
         let volumes = BTreeSet::from_iter(awaited.flat_map(|it| &it.members).map(|it| it.0));
         Tally::from(volumes).without(&in_doubt).count() + in_doubt.count()
