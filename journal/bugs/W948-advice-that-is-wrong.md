@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,15 @@ An independent tester.
 
 Its rules put a node's being down before its drain, and take preallocated space for a lack of room (`control/src/status/nodes.rs`). A node keeps a written-off drive's files open (`node/src/keeper.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+The advice for a node that is down names its drain and window, and a wait that times out says if its node is down.
+A preallocated drive that has nine tenths of its capacity is not said to lack room. The ledger and the node close a drive once it is written off.
 
-Correct those two rules, and close a drive when it is written off.
+## What it cost
 
-## Test
+Nothing.
 
-The cases [`window_hidden_while_down`](../../crates/baton/tests/cases/window_hidden_while_down.sh), [`preallocated_drive_called_full`](../../crates/baton/tests/cases/preallocated_drive_called_full.sh) and [`failed_drive_stays_busy`](../../crates/baton/tests/cases/failed_drive_stays_busy.sh) are expected to fail.
+## Tests
+
+The cases `window_hidden_while_down`, `preallocated_drive_called_full` and `failed_drive_stays_busy`.

@@ -413,8 +413,9 @@ impl Wait {
                 return Err(Error::Conflict(format!("someone else has made {name} {}", node.mode)));
             }
             if timeout_s.is_some_and(|timeout_s| began.elapsed().as_secs() >= timeout_s) {
+                let down = if node.up { "" } else { ", and it is down" };
                 return Err(Error::Unfinished(format!(
-                    "still {doing} {name}, with {left} {unit} left; see `baton status`, or repeat \
+                    "still {doing} {name}, with {left} {unit} left{down}; see `baton status`, or repeat \
                      this to go on waiting"
                 )));
             }

@@ -288,6 +288,17 @@ impl Drives {
         }
     }
 
+    /// Lets go of the drives that have been written off, so that they can be unmounted.
+    pub fn close_failed(&mut self) {
+        for (entry, status) in self.survey() {
+            if entry.device.is_ok()
+                && status.is_some_and(|it| it.state == DriveState::Failed && it.id.is_some())
+            {
+                self.list.set(&entry.path, Err("it has been written off".into()));
+            }
+        }
+    }
+
     fn note_failures(&mut self) {
         let working = self.pool.drive_ids();
         self.list.has_data_drive_failed |= self.pool.status().drives.iter().any(|drive| {

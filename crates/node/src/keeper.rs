@@ -100,6 +100,7 @@ impl Keeper {
                 (drives.obey(&order.command), order)
             });
             drives.retry_saving();
+            drives.close_failed();
             self.look(&drives);
             if let Some((result, order)) = obeyed {
                 order.answer(result.map(|()| Done::Drives(self.reports())));
@@ -151,18 +152,20 @@ impl Seen {
             let took_us = counts.latency_us.saturating_sub(window.1.latency_us);
             (window, latency_us) = ((now, counts), took_us.checked_div(operations).unwrap_or(0));
         }
+        let is_pooled = status.as_ref().is_some_and(|it| it.id.is_some());
+        let must_grow = !status.as_ref().is_some_and(|it| it.has_its_room);
         let problem = match entry.device.as_ref().map(Device::provisioning) {
-            Err(why) => Some(why.clone()),
+            Err(why) if !is_pooled => Some(why.clone()),
             Ok(Provisioning::Thin { free_bytes: ..FREE_BYTES_MIN })
-                if state != Reported::Failed =>
+                if state != Reported::Failed && must_grow =>
             {
                 Some("its file system is full".into())
             }
-            Ok(_) if matches!(state, Reported::Failing | Reported::Failed) => (counts.no_space > 0)
+            _ if matches!(state, Reported::Failing | Reported::Failed) => (counts.no_space > 0)
                 .then(|| {
                     "it answers ENOSPC, as if it had shrunk or lay on a full thin pool".into()
                 }),
-            Ok(_) => status.as_ref().filter(|it| it.refuses_room).map(|_| {
+            _ => status.as_ref().filter(|it| it.refuses_room && must_grow).map(|_| {
                 "its file system answers ENOSPC, as under a quota or on a full thin pool".into()
             }),
         };

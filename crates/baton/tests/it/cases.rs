@@ -57,9 +57,9 @@ cases! {
     #[ignore = "slow"] cut_off_controller_has_no_witness {}
     #[ignore = "slow"] migration_memory_is_not_changed {}
     #[ignore = "it waits for set times"] removal_counts_a_revoked_node {}
-    #[ignore = "it waits for set times"] window_hidden_while_down { known_bug!("W948" fails with "names neither the drain" | "undrain says"); }
-    #[ignore = "slow"] preallocated_drive_called_full { known_bug!("W948" fails with "and status says"); }
-    #[ignore = "slow"] failed_drive_stays_busy { known_bug!("W948" fails with "can't be unmounted"); }
+    #[ignore = "it waits for set times"] window_hidden_while_down {}
+    #[ignore = "slow"] preallocated_drive_called_full {}
+    #[ignore = "slow"] failed_drive_stays_busy {}
     #[ignore = "it waits for set times"] repeated_drain_checks_nothing {}
     #[ignore = "a guest"] held_writes_block_the_monitor { known_bug!("H960" fails with "30 s into the migration"); }
     #[ignore = "a guest"] disk_hangs_after_a_relay_is_killed { known_bug!("H962" fails with "has had no answer"); }

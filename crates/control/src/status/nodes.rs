@@ -171,6 +171,13 @@ impl NodeProblems {
             false => ("has been down", "Start it."),
         };
         let window_s = Some(node.window_left_s()).filter(|&it| it > 0);
+        let remedy = match window_s.filter(|_| node.mode == NodeMode::Draining) {
+            Some(window_s) => format!(
+                "It is drained, and its window ends in {window_s} s. {remedy} Then run `baton {}`.",
+                undrain_command(node, &self.fleet.roster())
+            ),
+            None => remedy.into(),
+        };
         let left_s = self.upkeep.get().grace_s.checked_sub(away_s).max(window_s);
         let left_s = left_s.filter(|_| node.mode != NodeMode::Removing);
         let some = if rebuild == Rebuild::Whole { "" } else { "some of " };

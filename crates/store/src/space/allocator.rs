@@ -143,6 +143,11 @@ impl Allocator {
         self.is_preallocated
     }
 
+    /// It is preallocated, and has its quota but for what a file system keeps for itself. So it needs no more.
+    pub fn has_its_room(&self) -> bool {
+        self.is_preallocated && self.backed >= self.quota - self.quota / 10
+    }
+
     /// Whether it would give back a free slab that is not needed.
     pub fn may_discard(&self) -> bool {
         !self.is_preallocated || self.backed > self.quota

@@ -147,7 +147,7 @@ impl<D: Device> Lease<D> {
         let views = ledger.drives().filter(|drive| !drive.has_failed).map(|drive| DriveView {
             number: drive.label.number,
             id: drive.label.id,
-            device: drive.device.clone(),
+            device: drive.device.clone().expect("it has not failed"),
             is_draining: drive.label.is_draining,
         });
         self.drives.1 = views.collect();

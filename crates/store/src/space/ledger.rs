@@ -91,7 +91,8 @@ pub enum DriveState {
 
 pub struct Drive<D> {
     pub name: String,
-    pub device: D,
+    /// `None` once it has failed, so that it can be unmounted.
+    pub device: Option<D>,
     pub label: DriveLabel,
     /// Held while the label is written.
     pub labelling: Arc<Mutex<()>>,
@@ -361,7 +362,7 @@ impl<D: Device> Ledger<D> {
         let joined = self.revision;
         let drive = Drive {
             name,
-            device,
+            device: Some(device),
             label,
             labelling: Arc::default(),
             has_failed,
@@ -425,7 +426,7 @@ impl<D: Device> Ledger<D> {
             self.drives.iter_mut().filter(|(_, it)| it.is_lapsed && !it.has_failed)
         {
             tracing::error!(drive = drive.name, "written off; its contents will be rebuilt");
-            drive.has_failed = true;
+            (drive.has_failed, drive.device) = (true, None);
             self.accounts.iter_mut().for_each(|account| _ = account.log_slabs.remove(number));
         }
         self.revision += 1;
@@ -770,8 +771,9 @@ impl<D: Device> Ledger<D> {
     pub fn measure(&mut self, now: Time) {
         if now - self.measured_at >= MEASURE_INTERVAL {
             self.measured_at = now;
-            for drive in self.drives.values_mut().filter(|drive| !drive.has_failed) {
-                drive.allocator.measure(drive.device.provisioning());
+            for drive in self.drives.values_mut() {
+                let Some(device) = &drive.device else { continue };
+                drive.allocator.measure(device.provisioning());
                 drive.is_paused = false;
                 if now - drive.failed_allocations.1 >= FAILED_ALLOCATION_MEMORY {
                     drive.failed_allocations.0 = 0;

@@ -93,6 +93,8 @@ pub struct DriveStatus {
     pub is_suspect: bool,
     /// A thin device has refused more room, whatever it reports as free, and has given none since.
     pub refuses_room: bool,
+    /// It is preallocated, and need not grow.
+    pub has_its_room: bool,
     /// On a thin device, no more than what it holds and what its file system has free.
     pub capacity_bytes: u64,
     /// Homes and pages.
@@ -345,7 +347,7 @@ impl<D: Device> Pool<D> {
     fn label_of(&self, id: DriveId) -> Option<(DriveLabel, D, Arc<Mutex<()>>)> {
         let ledger = self.ledger.lock();
         let drive = ledger.drives().find(|it| it.label.id == id && !it.has_failed)?;
-        Some((drive.label, drive.device.clone(), drive.labelling.clone()))
+        Some((drive.label, drive.device.clone()?, drive.labelling.clone()))
     }
 
     /// Changes a label on its drive, and then in the ledger.
@@ -401,6 +403,7 @@ impl<D: Device> Pool<D> {
             state: DriveState::Failed,
             is_suspect: true,
             refuses_room: false,
+            has_its_room: false,
             capacity_bytes: 0,
             used_bytes: 0,
             log_bytes: 0,
@@ -419,6 +422,7 @@ impl<D: Device> Pool<D> {
                 state,
                 is_suspect: drive.is_suspect || drive.is_on_probation,
                 refuses_room: drive.allocator.is_refused(),
+                has_its_room: drive.allocator.has_its_room(),
                 capacity_bytes: drive.allocator.capacity_slabs() * slab_bytes,
                 used_bytes: drive.allocator.used_units() * UNIT_BYTES as u64,
                 log_bytes: drive.allocator.log_slabs() * slab_bytes,
