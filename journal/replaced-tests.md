@@ -1691,7 +1691,9 @@ These took a crash of the agent as the way to close a guest's connection, which 
 | `the_second_of_a_writes_two_copies_is_not_revoked_unasked` | Its set-up revoked one node with no flag while another was down, which was [H1191](bugs/H1191-a-revocation-counts-on-a-node-that-reboots.md). It now asserts that refusal, and gives the flag. The rest is unchanged. | Not yet reviewed. |
 | `of_two_revocations_at_once_only_one_is_carried_out…` | It expected one of two to be taken beside a node that was down, where both are now refused. It has three nodes that all run, so that either may go but not both, and expects the same answers. | Not yet reviewed. |
 ## One full node of three
+## One full node of three, and the price of rows
 
 | Test | What it does now | Review |
 | --- | --- | --- |
 | `a_full_rack_of_three_leaves_no_room` | It asserted the refusal that was [W940](bugs/W940-one-full-node-bars-every-creation.md). `one_full_rack_of_three_is_done_without_and_two_leave_no_room` asserts that the full shard comes last, that none is used while its rack has another, and the same refusal once a second is full or down. | Not yet reviewed. |
+| `a_replica_that_missed_a_reverts_reservation_goes_by_the_size_in_its_entry` | Its store now has ample memory, since its figures are of blocks, and a size now includes [the price of rows](row-price.md). No assertion has changed. | Not yet reviewed. |

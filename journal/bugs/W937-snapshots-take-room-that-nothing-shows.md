@@ -18,7 +18,7 @@ A node's ledger also charges for the index, to bound its memory ([K8](K8-trims-o
 
 ## Fix
 
-Rows have [one price](../row-price.md), which the ledger, a volume's size, a revert's growth and the reservations all use. It falls as a node has more memory for its capacity.
+Rows have [one price](../row-price.md), which the ledger, a volume's size, what a snapshot holds, a revert's growth and the reservations all use. It falls as a node has more memory for its capacity.
 
 A target says how many clones on its shard share a base, and `occupied_bytes` has an equal part of that.
 

@@ -529,7 +529,8 @@ fn a_replica_that_missed_a_reverts_reservation_goes_by_the_size_in_its_entry() {
     const SPARSE: u64 = 2 * (64 + 4) * 1024;
     // The second is a mere bound, which is more than its two extents can take.
     for (told, reserved) in [(SPARSE, SPARSE), (100 * MIB, 2 * (MIB + 4096))] {
-        let mut volume = Volume::new(Rig::tiny());
+        let config = Config { memory_bytes: u64::MAX, ..Config::tiny() };
+        let mut volume = Volume::new(Rig::open(vec![MemoryDisk::new(1)], config).unwrap());
         let scatter = |it: &mut Volume| [0, 256].map(|first| it.write(Blocks { first, count: 1 }));
         scatter(&mut volume);
         let snapshot = volume.take();

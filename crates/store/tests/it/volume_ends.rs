@@ -29,6 +29,7 @@ fn a_last_extent_that_was_lost_is_sound_once_the_volumes_own_blocks_are_written(
         assert!(rig.read(CLONE, Blocks { first: (size_blocks - 1) as u32, count: 1 }).is_err());
 
         rig.zero(CLONE, Blocks { first: first as u32, count: (size_blocks - first) as u32 });
+        rig.flush();
         assert_eq!(rig.lose_power().store.incomplete_extents(CLONE), 0, "{size_blocks} blocks");
     }
 }

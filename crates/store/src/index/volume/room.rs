@@ -11,8 +11,8 @@ use baton_proto::{Blocks, Extent, INHERITED, Index, Version};
 use super::{COUNTED_EXTENTS, Layout, Volume};
 use crate::bits::Bits;
 use crate::index::ExtentRef;
-use crate::index::tally::room_blocks;
-use crate::layout::{EXTENT_UNITS, RowId, UNIT_BLOCKS, bytes};
+use crate::index::tally::{Tally, room_blocks};
+use crate::layout::{BOTTOM, EXTENT_UNITS, RowId, UNIT_BLOCKS, bytes};
 use crate::space::RowPrice;
 
 /// More than any node holds. A size from elsewhere is cut to this, so that no sum of them overflows.
@@ -74,8 +74,11 @@ impl Volume {
     /// No trim is refused, so none may be charged. A trim makes a row only to hide a block that is stored
     /// or inherited, and hides each once. So each such block pays for one row.
     pub(super) fn charged_rows(&self) -> u64 {
-        let buried = self.map.buried_rows(self.base().is_some());
-        match (buried.saturating_sub(self.map.tally().data_blocks), self.inherited_extents()) {
+        self.unpaid_rows(self.map.buried_rows(self.base().is_some()), self.map.tally().data_blocks)
+    }
+
+    fn unpaid_rows(&self, buried: u64, data_blocks: u64) -> u64 {
+        match (buried.saturating_sub(data_blocks), self.inherited_extents()) {
             (rows @ 1.., Some(extents)) => rows.saturating_sub(extents.len() * EXTENT_BLOCKS),
             (rows, _) => rows,
         }
@@ -208,31 +211,68 @@ impl Volume {
         (needed & !with_room(top)).iter().all(is_later)
     }
 
-    /// The room that a snapshot's deletion would free, in blocks. It looks at the first few extents from
+    /// The room that a snapshot's deletion would free, in bytes. It looks at the first few extents from
     /// this one on, and says where to go on.
-    pub fn held_alone(&self, snapshot: Index, from: Extent) -> (u64, Option<Extent>) {
+    pub fn held_alone(
+        &self,
+        snapshot: Index,
+        from: Extent,
+        price: RowPrice,
+    ) -> (u64, Option<Extent>) {
         let mut spans = self.spans_from(snapshot);
         let (before, after) = spans.next().zip(spans.next()).expect("it lies between two spans");
         let too_far = |layer| self.map.extents_in(layer, from..Extent::MAX).nth(COUNTED_EXTENTS);
         let next = self.replica.layers.within(after.clone()).filter_map(too_far).min();
         let extents = self.mapped_extents(from..next.unwrap_or(Extent::MAX), after.clone());
-        let room = |span: Range<Index>| -> u64 {
-            extents.iter().map(|extent| self.room_once_merged(extent, span.clone())).sum()
+        let whole = before.start..after.end;
+        let size = |span: &Range<Index>| {
+            let sizes = extents.iter().map(|extent| self.size_once_merged(extent, span.clone()));
+            sizes.fold(Tally::default(), |mut sum, it| {
+                sum += it;
+                sum
+            })
         };
+        let (mut apart, merged, tally) = (size(&before), size(&whole), self.map.tally());
+        apart += size(&after);
         // Some extents may grow, since loose blocks that come together can count as a home.
-        let merged = room(before.start..after.end);
-        ((room(before) + room(after)).saturating_sub(merged), next)
+        let gone = |of: fn(&Tally) -> u64| of(&apart).saturating_sub(of(&merged));
+        let held = self.held_bytes().saturating_sub(bytes(gone(|it| it.room_blocks)));
+        let [data_rows, data_blocks] = [
+            tally.data_rows.saturating_sub(gone(|it| it.data_rows)),
+            tally.data_blocks.saturating_sub(gone(|it| it.data_blocks)),
+        ];
+        let mut buried = self.map.buried_rows(self.base().is_some());
+        if buried > data_blocks {
+            buried -= extents.iter().map(|it| self.unburied_by_merge(it, &whole)).sum::<u64>();
+        }
+        let rows = price.bytes(data_rows, self.unpaid_rows(buried, data_blocks));
+        (self.charged_bytes(price).saturating_sub(held.max(rows + self.stated_base_bytes())), next)
     }
 
-    /// The blocks that an extent's rows in these spans would take as one row, with a page if any has one to itself.
-    fn room_once_merged(&self, extent: Extent, versions: Range<Index>) -> u64 {
+    /// What an extent's rows in these spans would come to as one row. Its room includes a page, if any has
+    /// one to itself.
+    fn size_once_merged(&self, extent: Extent, versions: Range<Index>) -> Tally {
         let ([mut data, mut homed, mut hidden], mut has_page) = ([Bits::NONE; 3], false);
         for (_, it) in self.rows(extent, versions) {
             (data, homed) = ((it.row.data & !hidden) | data, (it.homed() & !hidden) | homed);
             (hidden, has_page) =
                 (it.held | hidden, has_page || it.row.page.is_some_and(|it| !it.is_shared()));
         }
-        room_blocks(data, homed) + u64::from(has_page)
+        Tally {
+            room_blocks: room_blocks(data, homed) + u64::from(has_page),
+            data_rows: (!data.is_empty()).into(),
+            data_blocks: data.len(),
+            ..Tally::default()
+        }
+    }
+
+    /// How many fewer buried rows an extent would have, if those in these spans were one.
+    fn unburied_by_merge(&self, extent: Extent, versions: &Range<Index>) -> u64 {
+        let uppers = |versions| {
+            self.rows(extent, versions).filter(|(row, _)| row.layer() != BOTTOM).count() as u64
+        };
+        let buried = uppers(0..Index::MAX).saturating_sub(1 + u64::from(self.base().is_some()));
+        buried.min(uppers(versions.clone()).saturating_sub((versions.start > 0).into()))
     }
 
     /// About how many more bytes it would be charged once it was reverted to a snapshot. It goes over the
