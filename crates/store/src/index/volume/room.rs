@@ -234,9 +234,10 @@ impl Volume {
         };
         let (mut apart, merged, tally) = (size(&before), size(&whole), self.map.tally());
         apart += size(&after);
-        // Some extents may grow, since loose blocks that come together can count as a home.
         let gone = |of: fn(&Tally) -> u64| of(&apart).saturating_sub(of(&merged));
-        let held = self.held_bytes().saturating_sub(bytes(gone(|it| it.room_blocks)));
+        // Some extents may grow, since loose blocks that come together can count as a home.
+        let held = (self.held_bytes() + bytes(merged.room_blocks))
+            .saturating_sub(bytes(apart.room_blocks));
         let [data_rows, data_blocks] = [
             tally.data_rows.saturating_sub(gone(|it| it.data_rows)),
             tally.data_blocks.saturating_sub(gone(|it| it.data_blocks)),
