@@ -212,7 +212,7 @@ impl Placer {
         shards
     }
 
-    /// Like [`place`](Self::place), as if these nodes were full.
+    /// Like [`place`](Self::place), but on none of these nodes, unless it is full and no other will do.
     pub fn place_avoiding(&mut self, full: &[NodeId]) -> Result<[ShardId; REPLICAS], NoPlace> {
         self.place_among(full, None)
     }
@@ -249,10 +249,11 @@ impl Placer {
         };
         let avoided: Vec<_> = (0..self.slots.len()).filter(is_avoided).collect();
         avoided.iter().for_each(|&at| self.slots[at].load.cramped = true);
-        let chosen = self.choose().or_else(|| nth.is_none().then(|| self.choose_beside_full())?);
-        let shards = chosen.map(|it| self.settle_on(it)).ok_or_else(|| self.why_not());
+        let chosen = self.choose().ok_or_else(|| self.why_not());
+        let two = (chosen.is_err() && nth.is_none()).then(|| self.choose_two()).flatten();
         avoided.iter().for_each(|&at| self.slots[at].load.cramped = false);
-        shards
+        let chosen = chosen.or_else(|why| two.and_then(|it| self.beside_full(it)).ok_or(why))?;
+        Ok(self.settle_on(chosen))
     }
 
     /// A new shard for a volume that stays on the `kept` ones. It is up, and `suits`.
@@ -300,10 +301,13 @@ impl Placer {
         tried.into_iter().min_by_key(|chosen| chosen.map(cost).into_iter().max())
     }
 
-    /// Two shards with room take a volume's writes, as they would if the third were down.
-    fn choose_beside_full(&mut self) -> Option<[usize; REPLICAS]> {
+    fn choose_two(&mut self) -> Option<[usize; 2]> {
         let anchor = self.cheapest_of_all(Vec::new(), &[], |slot| slot.load.up)?;
-        let taken = [anchor, self.companion(&[anchor], |slot| slot.load.up)?];
+        Some([anchor, self.companion(&[anchor], |slot| slot.load.up)?])
+    }
+
+    /// Adds a shard that is full. The two take a volume's writes, as they would if that one were down.
+    fn beside_full(&self, taken: [usize; 2]) -> Option<[usize; REPLICAS]> {
         let is_apart = |at: usize| {
             let (slot, has_domains) = (&self.slots[at], self.domains() >= REPLICAS);
             let mut others = taken.iter().map(|&it| &self.slots[it]);
@@ -311,8 +315,8 @@ impl Placer {
                 it.shard.node != slot.shard.node && (it.domain != slot.domain || !has_domains)
             })
         };
-        let full =
-            (0..self.slots.len()).filter(|&at| !self.slots[at].load.retiring && is_apart(at));
+        let is_full = |load: Load| !load.has_room() && !load.retiring;
+        let full = (0..self.slots.len()).filter(|&at| is_full(self.slots[at].load) && is_apart(at));
         let cost = |&at: &usize| (!self.slots[at].load.up, self.slots[at].load.replica_cost());
         Some([taken[0], taken[1], full.min_by_key(cost)?])
     }

@@ -348,7 +348,7 @@ fn a_node_that_is_down_during_a_sparse_revert_reserves_only_what_that_needs() {
     let cluster = TestCluster::with(shape(3));
     let mut disk = disk(&cluster, "v", GIB);
     for day in ["monday", "tuesday"] {
-        (0..128).for_each(|at| disk.write(at * MIB, &[1; BLOCK]).unwrap());
+        (0..128).for_each(|at| disk.write(at * MIB, &[1; UNIT as usize]).unwrap());
         cluster.api.snapshot(day, &["v"]);
     }
     assert_eq!(cluster.api.delete("attachments/v").status, 204);
@@ -402,17 +402,21 @@ fn a_revert_ends_a_fill_that_waits_only_for_a_dead_node() {
 
 /// W940.
 #[test]
-fn a_clone_is_made_beside_one_node_of_three_that_has_no_room_for_it() {
+fn a_clone_is_made_beside_one_full_node_of_three() {
     let cluster = TestCluster::with(shape(3));
     let api = &cluster.api;
     cluster.process("n3").kill().unwrap();
     configure(cluster.process("n3"), |config| config.capacity = Some(128 * MIB));
     cluster.revive("n3");
-    fill(&mut disk(&cluster, "image", GIB), 0, 60 * MIB);
+    fill(&mut disk(&cluster, "image", GIB), 0, MIB);
     api.snapshot("base", &["image"]);
-    api.wait_healthy("image");
-    wait_until("n3 had too little", || {
-        api.get("nodes/n3").ok::<Node>().free_for_copies_bytes < 50 * MIB
+    let (mut hog, mut written) = (disk(&cluster, "hog", GIB), 0);
+    wait_until("n3 was full", || {
+        if written < 160 * MIB {
+            fill(&mut hog, written, 8 * MIB);
+            written += 8 * MIB;
+        }
+        status(api).problems.iter().any(|it| it.message.contains("n3 is full"))
     });
     assert_ne!(try_to_clone(api, "vm").ok::<Volume>().target.unwrap(), "n3");
 }

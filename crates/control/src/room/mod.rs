@@ -52,7 +52,7 @@ pub struct Reservation<'a> {
 
 impl Room {
     /// Places a new volume on nodes that each reserve this much for it. Its first target comes first.
-    /// If only two can, the third replica fills once its node has room.
+    /// A third that is full is done without, and fills once it has room.
     pub async fn place(
         &self,
         volume: VolumeId,
@@ -83,7 +83,7 @@ impl Room {
             };
             // In one order, or calls that race could each get some of the nodes, and all fail.
             for shard in BTreeSet::from(shards) {
-                // The placer comes back to a node that has refused only if no other will do.
+                // The placer comes back to a node that has refused only if that is full.
                 if !full.contains(&shard.node)
                     && let lacked @ 1.. = reservation.extend_to(shard).await
                 {

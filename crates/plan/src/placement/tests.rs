@@ -140,6 +140,7 @@ fn one_full_rack_of_three_is_done_without_and_two_leave_no_room() {
             placer.set_load(shard(2), second);
             assert_eq!(placer.place(), Err(NoPlace::NoRoom));
         }
+        assert_eq!(cluster(3, 3, 1).place_avoiding(&[NodeId(1)]), Err(NoPlace::NoRoom));
         let mut placer = cluster(4, 3, 1);
         placer.set_load(shard(0), full);
         assert!(!place(&mut placer, 10).concat().contains(&shard(0)));
