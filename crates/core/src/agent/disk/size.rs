@@ -31,6 +31,10 @@ impl Size {
         (self.bytes, self.reach) = (self.bytes.max(bytes), self.reach.max(bytes));
     }
 
+    pub fn reach(&self) -> u64 {
+        self.reach
+    }
+
     pub fn reaches(&self, end: u64) -> bool {
         end <= self.reach
     }

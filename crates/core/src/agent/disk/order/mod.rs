@@ -51,7 +51,7 @@ pub struct Outlet<'a> {
     pub session: &'a mut Session,
     pub flow: &'a mut Flow,
     pub claim: Claim,
-    pub size_bytes: &'a u64,
+    pub size_bytes: u64,
 }
 
 impl Order {

@@ -87,7 +87,7 @@ impl Order {
     ) {
         self.blocks_being_read.retain(|&block| block != blocks.first);
         let base = match base {
-            Err(IoError::Damaged) if partial.replaces(blocks.first, *to.size_bytes) => {
+            Err(IoError::Damaged) if partial.replaces(blocks.first, to.size_bytes) => {
                 Ok(zeros(BLOCK_BYTES))
             }
             base => base,
