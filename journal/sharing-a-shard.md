@@ -61,6 +61,17 @@ There is no single queue. Each of the three things that can be short is shared w
 - **Memory:** an [account](../crates/core/src/flow/budget.rs) may hold eight times what is free. A host that has had its share is left unread. Relayed volumes have 32 MiB of their own.
 - **Turns:** [small writes](../crates/core/src/flow/queue.rs) share an eighth of the bytes that wait. One deep queue gets all that it needs, and a hundred get nothing extra.
 
+The three cases were run on real processes, on a busy machine whose limited drives set the pace. The queue needs 2.8 s.
+The two runs after are of debug builds that share log and memory as above, but **still had turns of the average write.**
+
+| Longest wait, s: the light VM; the others | a19f3874, one run | After | After, with the agent's trial too |
+| --- | --- | --- | --- |
+| T985 | 37.7; 47.6 | 3.5; 7.3 | 3.6; 6.1 |
+| T986 | 13.6; 5.0 | 0.2; 4.7 | 1.0; 5.6 |
+| T987 | 18.7; 5.9 | 4.4; 5.1 | 3.2; 5.8 |
+
+The cost in CPU was not measured. A read, or a write that waits, makes two more look-ups in a small table.
+
 ## What went wrong
 
 - We expected deadlines to win. Both forms were worse than the smallest patch.
