@@ -1,6 +1,6 @@
 # Elections on backlogged drives
 
-**Status:** current. Votes still wait behind data; this only stops that from costing epochs.
+**Status:** current. Votes still wait behind data in the store, though [not on links](urgent-messages.md); this only stops that from costing epochs.
 
 ## Problem
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Open. A trial cured its case, and is not in yet.
 
 ## Who found it
 
@@ -20,7 +20,7 @@ That comes from reading the code, and no fix has confirmed it.
 
 ## Proposed fix
 
-A repeat joins the first try.
+A repeat joins the first try. Or the record need not wait so long: with [a short queue in the store](../urgent-messages.md#the-store), the case passed at the first call.
 
 ## Test
 

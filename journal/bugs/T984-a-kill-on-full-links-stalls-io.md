@@ -1,8 +1,8 @@
-# T984: a kill on full links stalls I/O
+# T984: a kill on full links stalled I/O
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -14,14 +14,17 @@ Every node's link was offered twice what it carries, and one node was killed. I/
 
 ## Cause
 
-Votes and heartbeats stand behind 4 MB of data in a socket (`core/src/flow/credit.rs`).
+Votes, heartbeats and a new target's first entry stood behind 4 MB of data in each socket. A failover crossed those queues six times.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+[The queue waits in Baton, where urgent messages pass it.](../urgent-messages.md) In ten runs the longest wait was 6.5 to 8.1 s, with a median of 7.3. With no kill the median was 6.2.
 
-Keep less in the socket, so that they pass the data.
+## What it cost
 
-## Test
+No CPU that could be measured, and no change on the wire. A full link takes more and smaller system calls.
 
-The case [`kill_on_full_links`](../../crates/baton/tests/cases/kill_on_full_links.sh) shows it in most runs.
+## Tests
+
+The two scenarios in [`full_links.rs`](../../crates/sim/tests/scenarios/full_links.rs) take 14.7 and 3.7 s if nothing passes, and 3.6 and 0.25 s now.
+[`urgency.rs`](../../crates/net/src/tests/urgency.rs) checks the order, and a real socket. The case is [`kill_on_full_links`](../../crates/baton/tests/cases/kill_on_full_links.sh).

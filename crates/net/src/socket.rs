@@ -95,7 +95,7 @@ pub(crate) struct Inspection {
     pub needless_repeats: u32,
     /// The bytes that the other end's kernel has acknowledged.
     pub delivered: u64,
-    pub unsent_bytes: usize,
+    pub has_unsent: bool,
 }
 
 pub(crate) fn inspect(stream: &TcpStream) -> io::Result<Inspection> {
@@ -118,10 +118,10 @@ pub(crate) fn inspect(stream: &TcpStream) -> io::Result<Inspection> {
     };
     Ok(Inspection {
         delivery,
-        sample: TcpSample { round_trip, segments, send_queue: Duration::ZERO },
+        sample: TcpSample { round_trip, segments },
         needless_repeats: info.tcpi_dsack_dups,
         delivered: info.tcpi_bytes_acked,
-        unsent_bytes: info.tcpi_notsent_bytes as usize,
+        has_unsent: info.tcpi_notsent_bytes > 0,
     })
 }
 

@@ -80,8 +80,6 @@ pub struct TcpSample {
     /// Smoothed. It leaves out the queues in both processes, but includes delayed acknowledgements.
     pub round_trip: Duration,
     pub segments: Segments,
-    /// About how long the oldest data that has yet to be sent has waited, in Baton and in the socket.
-    pub send_queue: Duration,
 }
 
 /// TCP segments that carried data.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Every node's link is offered twice what it carries, and one node is killed. No request may wait for 10 s once it is
-# sent. About two runs in three show it, so three are tried. With `control` the links have room.
+# sent. Not every run shows a regression, so three are tried. With `control` the links have room.
 . "$(dirname "$0")/rigs/cluster.sh"
 if [ "${1:-}" = control ]; then load=0.25; else load=1; fi
 for seed in 4 3 2; do

@@ -38,8 +38,7 @@ impl Rig {
             self.now = self.now + HEARTBEAT_INTERVAL;
             for (peer, link) in self.links.iter_mut().enumerate() {
                 let segments = Segments { sent: 100, retransmitted: it.lost_percent[peer] };
-                let (round_trip, send_queue) = (it.round_trips[peer], Duration::ZERO);
-                link.handle_tcp_sample(TcpSample { round_trip, segments, send_queue });
+                link.handle_tcp_sample(TcpSample { round_trip: it.round_trips[peer], segments });
                 link.handle_round_trip(it.round_trips[peer] + it.own_queue);
                 link.tick();
             }

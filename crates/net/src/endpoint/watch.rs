@@ -64,7 +64,7 @@ impl Endpoint {
         for token in mem::take(&mut self.watched) {
             let Some(line) = self.lines.get_mut(&token) else { continue };
             line.watch.listed = false;
-            let inspection = line.connection.inspect(self.now);
+            let inspection = line.connection.inspect();
             if inspection.as_ref().is_ok_and(|(_, sample)| sample.segments.sent > 0) {
                 self.hosts.note_moved(self.now, token);
             }

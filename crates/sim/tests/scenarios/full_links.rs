@@ -1,5 +1,6 @@
 //! Every node's link is offered several times what it carries, and then a volume needs a new target or owner.
 
+use baton_proto::Epoch;
 use baton_sim::{Fault, Verb};
 use baton_store::Config;
 
@@ -44,6 +45,30 @@ fn full_cluster() -> Verdict<World> {
     let end = world.now() + ms(8000);
     write_until(&mut world, |it| it.now() >= end)?;
     Ok(world)
+}
+
+fn applied_epoch(world: &World, volume: VolumeId) -> Epoch {
+    world.state(volume).expect("it exists").applied.epoch
+}
+
+/// The links take over 8 s for all that is queued. Only what a survivor lacks of the old epoch should count.
+#[test]
+fn new_targets_are_elected_and_ready_ahead_of_the_data() -> Verdict {
+    let mut world = full_cluster()?;
+    let is_orphan = |volume: &VolumeId| world.targets(*volume).last() == Some(&TARGET);
+    let orphans = world.volumes().into_iter().filter(is_orphan);
+    let orphans = Vec::from_iter(orphans.map(|it| (it, applied_epoch(&world, it))));
+    let calm = world.take_longest_stall();
+    world.inflict(Fault::Kill(TARGET), FOREVER);
+    let is_ready = |world: &World, &(volume, epoch)| applied_epoch(world, volume) > epoch;
+    let ready = write_until(&mut world, |w| orphans.iter().all(|it| is_ready(w, it)))?;
+    let end = world.now() + ms(12_000);
+    write_until(&mut world, |it| it.now() >= end)?;
+    let stall = world.take_longest_stall();
+    println!("ready after {ready:?}; waits of {calm:?}, then {stall:?}");
+    assert!(ready < ms(5000), "the last was ready after {ready:?}");
+    drain(&mut world, FOREVER)?;
+    world.finish().map(drop)
 }
 
 #[test]
