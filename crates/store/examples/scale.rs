@@ -460,8 +460,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let stores =
         Replayed::open_all(replayed.into_iter().map(with_queue).collect::<io::Result<_>>()?)?;
     let replayed_bytes: u64 = stores.iter().map(|store| store.recovery().replayed_bytes).sum();
+    let changes: u64 = stores.iter().map(|store| store.recovery().replayed_changes).sum();
     println!(
-        "opened in {:.2?}, of which {replay_took:.2?} replayed {} MiB",
+        "opened in {:.2?}, of which {replay_took:.2?} replayed {} MiB with {changes} changes",
         began.elapsed(),
         replayed_bytes >> 20
     );

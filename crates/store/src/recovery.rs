@@ -58,6 +58,8 @@ pub struct Recovery {
     /// Drives that are gone, empty or old. What they held must be repaired.
     pub lost_drives: u64,
     pub replayed_bytes: u64,
+    /// The changes in those bytes, apart from the checkpoint.
+    pub replayed_changes: u64,
 }
 
 impl Recovery {
@@ -121,6 +123,7 @@ struct Replay<'a, D> {
     /// The image's bytes so far, and once it is whole its size.
     image_bytes: u64,
     image_size: ImageSize,
+    changes: u64,
 }
 
 impl<D: Device> Replayed<D> {
@@ -358,6 +361,7 @@ impl<D: Device> Replayed<D> {
                 version: Version::OLDEST,
                 image_bytes: 0,
                 image_size: ImageSize::default(),
+                changes: 0,
             };
             let reader = Reader::new(&self.lease, &root, checkpoint);
             let Tail { last, end, slabs, is_cut_short, is_unreadable } = reader.replay(&mut replay);
@@ -370,6 +374,7 @@ impl<D: Device> Replayed<D> {
                 is_cut_short || (root.has_lost_writes && replay.noted <= root.inherited);
             self.has_lost_data = is_cut_short;
             self.recovery.replayed_bytes = bytes(end - checkpoint.start);
+            self.recovery.replayed_changes = replay.changes;
             (root.checkpoint, root.inherited, root.has_lost_writes) = (checkpoint, last, false);
             root.detours.retain(|(from, _)| (checkpoint.start..=end).contains(from));
             // An emergency checkpoint's image is made before its first slab is known.
@@ -380,6 +385,7 @@ impl<D: Device> Replayed<D> {
                 .is_some_and(|(from, _)| self.lease.geometry().segment(*from) == first);
             let is_in_image = |(from, _): &(Address, Slab)| has_first && *from == checkpoint.start;
             self.references.image_size = replay.image_size;
+            self.references.changes = replay.changes;
             replay.earlier_slabs.extend(slabs.into_iter().filter(|it| !is_in_image(it)));
             replay.earlier_slabs.extend(replay.cold_slabs);
             (self.root, self.index, self.slabs, self.end) =
@@ -608,8 +614,9 @@ impl<D: Device> Sink for Replay<'_, D> {
         if let Change::Notes(_) = change {
             self.noted = position;
         }
-        if let Change::Image(_) = change {
-            self.image_bytes += record.len() as u64;
+        match change {
+            Change::Image(_) => self.image_bytes += record.len() as u64,
+            _ => self.changes += 1,
         }
         match (change, &mut self.deferred) {
             (Change::ColdSegment(from, slab), _) => drop(self.cold_slabs.insert(from, slab)),

@@ -87,6 +87,7 @@ pub struct Engine<Q: Queue> {
     released_before: Option<u64>,
     /// The position of the latest change, other than to a drive's mark.
     changed: Position,
+    changes: u64,
     stats: Stats,
     /// Kept for their memory.
     record: Vec<u8>,
@@ -117,6 +118,8 @@ pub struct References {
     promotions: Promotions,
     referrers: BTreeMap<u64, Vec<ExtentKey>>,
     pub image_size: ImageSize,
+    /// How many recovery has replayed.
+    pub changes: u64,
 }
 
 impl References {
@@ -159,7 +162,8 @@ impl<Q: Queue> Engine<Q> {
         lease: Lease<Q::Device>,
         references: References,
     ) -> Self {
-        let References { pages, cells, promotions, referrers, image_size, .. } = references;
+        let References { pages, cells, promotions, referrers, image_size, changes, .. } =
+            references;
         let (garbage, garbage_since, stuck_segments, changed, stats, record) = Default::default();
         let mut engine = Self {
             config,
@@ -185,6 +189,7 @@ impl<Q: Queue> Engine<Q> {
             pinned: Pinned::default(),
             released_before: None,
             changed,
+            changes,
             stats,
             record,
             sums: Vec::new(),
@@ -250,6 +255,11 @@ impl<Q: Queue> Engine<Q> {
 
     pub fn changed(&self) -> Position {
         self.changed
+    }
+
+    /// How many changes it has replayed or made. The pieces of checkpoints don't count.
+    pub fn changes(&self) -> u64 {
+        self.changes
     }
 
     pub fn stats_mut(&mut self) -> &mut Stats {
@@ -1063,6 +1073,7 @@ impl<Q: Queue> Engine<Q> {
             }
         }
         self.is_calm &= matches!(change, Change::Append { .. } | Change::Apply { .. });
+        self.changes += u64::from(!matches!(change, Change::Image(_)));
         if !matches!(change, Change::Drive { .. }) {
             self.changed = self.log.last();
         }

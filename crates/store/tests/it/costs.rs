@@ -191,6 +191,32 @@ fn large_writes_are_written_once() {
     assert!(cost.written <= 1.25, "{cost:?}");
 }
 
+/// A fill's data goes straight to its homes, so its log has nothing but changes.
+#[test]
+fn a_restart_after_a_fill_replays_no_more_changes_than_its_bytes_allow_for() {
+    const CHECKPOINT_BYTES: u64 = 4 << 20;
+    let config = Config { checkpoint_bytes: CHECKPOINT_BYTES, ..Config::default() };
+    let mut trial = Trial::new(GIB, 50, config.clone());
+    let mut most = 0;
+    for unit in 0..trial.data_blocks / 16 {
+        trial.write(16 * unit, 16);
+        if unit % 16 == 15 {
+            trial.commit();
+        }
+        // The count must outlast a restart, or a node that kept crashing would never reach it.
+        if unit % 512 == 511 {
+            trial.rig.flush();
+            let Rig { store, pool, disks, .. } = trial.rig;
+            drop((store, pool));
+            let setup = Setup { config: config.clone(), seed: unit, ..Setup::default() };
+            trial.rig = Rig::open_with(disks, Lockstep::default, setup).unwrap();
+            most = most.max(trial.rig.store.recovery().replayed_changes);
+        }
+    }
+    let allowed = CHECKPOINT_BYTES / 1024;
+    assert!((allowed / 2..2 * allowed).contains(&most), "{most} changes");
+}
+
 #[test]
 fn a_block_that_the_log_has_in_memory_is_read_from_there() {
     let reads_with = |cached_log_bytes| {
