@@ -25,10 +25,17 @@ impl Cache {
     }
 
     pub fn block(&self, address: Address) -> Option<Bytes> {
+        let mut blocks = self.blocks_from(address)?;
+        blocks.truncate(BLOCK_BYTES);
+        Some(blocks)
+    }
+
+    /// That block, and those that follow it in the same write.
+    pub fn blocks_from(&self, address: Address) -> Option<Bytes> {
         let after = self.writes.partition_point(|(first, _)| *first <= address);
         let (first, data) = &self.writes[after.checked_sub(1)?];
         let start = bytes(address - first) as usize;
-        (start < data.len()).then(|| data.slice(start..start + BLOCK_BYTES))
+        (start < data.len()).then(|| data.slice(start..))
     }
 
     /// Drops some of the writes that begin before `address`, and the oldest of any that don't fit.
