@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use baton_proto::peer::Gaps;
+use baton_proto::planted::Work;
 use baton_proto::{Extent, Index, union};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -138,7 +139,10 @@ impl MissingBlocks {
             *gaps = difference(std::mem::take(gaps), closed);
             !gaps.is_empty()
         });
-        self.extents.clone().into_iter().for_each(|extent| self.review(extent));
+        // A copy that is catching up may lack every extent, so those are joined as bitmaps.
+        let single = self.single.iter().map(|(extent, _)| *extent);
+        self.extents = single.chain(self.damaged.iter().map(|((extent, _), _)| *extent)).collect();
+        self.shared.iter().for_each(|(_, extents)| self.extents |= extents);
     }
 
     pub fn set_damaged(&mut self, row: RowId, blocks: Bits) {
@@ -161,6 +165,7 @@ impl MissingBlocks {
     }
 
     fn review(&mut self, extent: Extent) {
+        Work::add(1);
         let is_incomplete = self.single.get(extent).is_some()
             || self.shared.iter().any(|(_, extents)| extents.contains(extent))
             || !self.damaged_in_any_layer(extent).is_empty();
@@ -183,4 +188,24 @@ pub fn difference(gaps: Gaps, less: &[Range<Index>]) -> Gaps {
         };
         union(gaps.into_iter().flat_map(sides).collect())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// T989.
+    #[test]
+    fn a_rewind_does_not_go_through_each_extent_that_a_catch_up_lacks() {
+        let mut missing = MissingBlocks::default();
+        missing.add_gap(5..20, (0..1000).collect());
+        missing.add_gap(10..20, (0..500_000).collect());
+        missing.set_gaps(2000, Gaps::from_iter(Some(3..12)));
+        missing.set_gaps(2001, Gaps::from_iter(Some(11..12)));
+        missing.set_damaged(RowId::new(BOTTOM, 3000), Bits::ALL);
+        Work::take();
+        missing.close_gaps(std::slice::from_ref(&(10..20)));
+        assert!(Work::take() < 10);
+        assert!(missing.extents().iter().eq((0..1000).chain([2000, 3000])));
+    }
 }
