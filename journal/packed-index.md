@@ -99,11 +99,10 @@ These are of four shards on four cores, with each restart three times. The examp
 The peak's slope is 44 GiB, from two single runs, so it shows no gain. That of a store that has just restarted is 31 GiB.
 
 A third size, 0.645 TB, was killed near the end of its fill, at a moment that we don't know. It replayed only 389 MiB, but took **2.2 s,** which is 170 s for 100 TB on 8 cores.
-Probably it was merging. The example merges flat out with no writes between, so its log is then all records, and the spacing counts bytes. If so, the example's worst moment is not the worst. That has not been checked.
+Probably it was merging. The example merges flat out with no writes between, so its log is then all records, and the spacing counts bytes. If so, the example's worst moment is not the worst. That was so, and [has been fixed](bugs/T989-a-restart-replays-too-many-records.md).
 
 ## What is left
 
-- Space checkpoints by the records that a restart must replay, and not by bytes.
 - Each replayed change packs its chunk anew, which is a third of a restart.
 - A restart's pass over the rows could run on other threads, and its reads ahead of its work.
 - Seven layers' rows are over half of the memory, and their cells are within a byte of what any address needs.

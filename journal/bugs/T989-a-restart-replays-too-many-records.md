@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+The restart is fixed. **An emergency checkpoint is still one turn,** and a rewind's turn is shorter but not bounded.
 
 ## Who found it
 
@@ -14,14 +14,35 @@ After a kill during a fill or a merge, the store's `scale` example took 2.0 to 2
 
 ## Cause
 
-The log to replay is bounded in bytes, but costs by the record (`store/src/checkpoint.rs`).
+The log between checkpoints was bounded in bytes, but replay also costs about 5 µs for each change. Small writes make under four changes for each block of log. A fill or a merge logs no data, and makes about 25.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+Four changes count as at least a block of log, both for when a checkpoint is due and for its pace (`store/src/checkpoint.rs`). A restart goes on counting from what it has replayed.
+It takes the larger of the two measures. Their sum would have made checkpoints nearly twice as frequent under small writes, for no gain.
 
-Count each record as at least 1 KiB. In a trial that brought all restarts to 0.63 s or less, but its extra checkpoints were not priced.
+A copy of the example's store was restarted after each 1.5 s of its CPU, with `--terabytes 0.108 --shards 1 --aged --snapshots 7`. This is one run of each build, on a busy machine.
 
-## Test
+| The worst restart: CPU s; changes | Before | After |
+| --- | --- | --- |
+| In the fill | 2.52; 365,000 | 0.61; 43,000 |
+| In the merge | 1.81; 460,000 | 0.59; 74,000 |
+| Under small writes | 0.81; 87,000 | 0.74; 75,000 |
 
-None. It was measured by restarting copies of that example's store, and has no limit to assert yet.
+A rewind looked at each extent that its copy lacks, which in a catch-up may be all of them. It now joins those as bitmaps.
+
+## What it cost
+
+More checkpoints while a store is filled or merges. The example's fill, which writes no data to any drive, took 18% more CPU, and its whole run 10%.
+By arithmetic a large store writes a block of checkpoint for each 8 to 16 changes, which adds 1 to 2% to the bytes of a fill in writes of 64 KiB. Small writes have no more checkpoints than before.
+
+## What is left
+
+- **An emergency checkpoint** encodes the whole index in one turn. The pool must be told its exact size before the waiting frames are dropped, and no change may come between. To slice it, the log would have to hold the later changes apart until then.
+- **A rewind** still goes through its volume's damaged rows, the extents with gaps of their own, and its masks.
+
+## Tests
+
+- `costs::a_restart_after_a_fill_replays_no_more_changes_than_its_bytes_allow_for`
+- `missing_blocks::tests::a_rewind_does_not_go_through_each_extent_that_a_catch_up_lacks`
+- `starved_logs::no_turn_of_an_emergency_checkpoint_goes_through_the_whole_index` is expected to fail.
