@@ -78,7 +78,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Waits that were not the data path's](the-tail.md): a 50 ms stall, pinning, polling, and the pileup.
 - [Flushing](flushing.md): for each shard or for the node, at once or gathered.
 - [Sliced walks](sliced-walks.md): no turn grows with the node, and merges keep to a pace. [The packed index](packed-index.md): its memory and restart under snapshots.
-- [Full nodes](full-nodes.md): where their CPU and operations go, and what did not cut them.
+- [Full nodes](full-nodes.md): where their CPU and operations go, and what did not cut them. [Steady write-back](steady-write-back.md): what it costs at true proportions.
 - [One budget](one-budget.md) for a store's background work, after [short turns](short-turns.md) for write-back.
 - [A fast MAC](fast-sums.md) for stored sums, made once for each block.
 - [Sums of 64 bits](long-sums.md), which the scrub gives to old blocks.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Current. **The cost has been explained, and not cut.**
+Current. **The cost has been explained, and not cut.** The twin below lacked `size_divisor`, which [makes most of the difference](steady-write-back.md).
 
 ## Problem
 
