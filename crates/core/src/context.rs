@@ -16,7 +16,7 @@ use rand_pcg::Pcg64Mcg;
 use crate::absences::Absences;
 use crate::agenda::Agenda;
 use crate::flow::{
-    Account, Backlogs, Budget, DeferredCopies, FarEnd, LongReads, Memory, PathId, Pauses, Repairs,
+    Account, Backlogs, Budget, DeferredCopies, FarEnd, LongReads, Memory, PathId, Repairs,
     Scheduler, Sharing,
 };
 use crate::identity::{Bookmark, Identity, Witness};
@@ -260,12 +260,11 @@ impl<S: Store + ?Sized> Context<S> {
         if !self.scheduler.is_any_late() {
             return 0;
         }
-        let pause_ms = |it: Pauses| if self.scheduler.is_unsteady() { 0 } else { it.long_ms() };
+        let pause_ms =
+            |it| if self.scheduler.is_unsteady() { 0 } else { self.peers.pauses(it).long_ms() };
         let of = |member: &Member| match member.shard == self.id {
             true => Some(self.health.late_ms),
-            false => {
-                self.peers.reach(member).map(|it| it.health().late_ms.max(pause_ms(it.pauses())))
-            }
+            false => self.peers.reach(member).map(|it| it.health().late_ms.max(pause_ms(it))),
         };
         match baton_proto::is_quorum(members, |member| of(member) == Some(0)) {
             true => 0,
@@ -290,7 +289,7 @@ impl<S: Store + ?Sized> Context<S> {
             let peer = self.peers.get(shard)?;
             let bare = (is_saturated || peer.is_overloaded()).then(|| peer.bare_round_trip());
             Some(FarEnd {
-                pauses: peer.pauses(),
+                pauses: self.peers.pauses(peer),
                 ..FarEnd::new(peer.health(), peer.round_trip(), bare)
             })
         });

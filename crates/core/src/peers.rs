@@ -177,11 +177,6 @@ impl Peer {
         self.link.round_trip()
     }
 
-    /// Ours show in them too, since its messages then wait to be read.
-    pub fn pauses(&self) -> Pauses {
-        self.pauses
-    }
-
     pub fn to_echo(&self) -> Option<Heard> {
         self.to_echo
     }
@@ -284,6 +279,13 @@ impl Peers {
     /// Whether some peer may have set a share.
     pub fn has_any_share(&self) -> bool {
         self.has_any_share
+    }
+
+    /// A peer's, in which this shard's own show too. It has none while either is late through its own work,
+    /// since those long turns are a queue.
+    pub fn pauses(&self, peer: &Peer) -> Pauses {
+        let is_busy = peer.is_overloaded && !peer.verdict.is_slow();
+        if is_busy || self.monitor.is_saturated() { Pauses::default() } else { peer.pauses }
     }
 
     /// How this shard itself is doing.

@@ -114,7 +114,10 @@ impl Scheduler {
     ) {
         let tick_gap = self.now - std::mem::replace(&mut self.ticked_at, self.now);
         self.pauses.fade(tick_gap);
-        self.pauses.note_silence(tick_gap);
+        // A saturated shard's long turns are a queue.
+        if own.overloaded_link.is_none() {
+            self.pauses.note_silence(tick_gap);
+        }
         self.paths[0].set_far_end(self.now, FarEnd { pauses: self.pauses, ..own });
         self.is_any_late = !own.late.is_zero();
         for (&shard, id) in &self.ids {
