@@ -74,7 +74,8 @@ None gains, so the window still widens on its own queue. We suppose that turns a
 - A write's credit covers two such pauses more, at the path's usual rate. So the queue that a wrong guess can cause is bounded by twice 400 ms, however many senders there are.
 - Third copies and repair get no more. No request waits for them, and on a machine that is really full they would stand ahead of the writes that a majority needs.
 - A target tells its hosts of a needed follower's long pause, as it does of late drives. That needs no new field, so older agents gain too.
-- It does not tell of its own. When it did, a starved target's hosts emptied their queues into it, its sickness seemed harmless, and it kept its targets.
+- A target does not tell of its own. When it did, a starved target's hosts emptied their queues into it, its sickness seemed harmless, and it kept its targets.
+- A shard that is late through its own work has no pauses, since its long turns are a queue.
 
 It adds no constant. The earlier trial, more patience on a path that a degraded volume needs, was not pursued: it adds a rule, and lengthens real queues just when a node is lost.
 
@@ -82,3 +83,14 @@ It adds no constant. The earlier trial, more patience on a path that a degraded 
 
 - The first story in the simulator drew its faults and its load from the same dice, so each build met other faults, and the differences were noise.
 - The first runs on real processes showed no gain, even with no credit. The machine was overloaded, and the stopped node could not do its work in its 10 ms.
+- **A saturated shard's long turns passed for pauses.** The scenario in which all nodes lose half of their CPU passed on its six seeds, by luck, and failed once other changes had altered their course. Its longest waits, over seeds 0 to 26:
+
+  | | Mean, s | Over 10 s |
+  | --- | --- | --- |
+  | a19f3874 | 8.2 | None |
+  | With long turns as pauses | 8.7 | 10.3, 11.9 and 12.1 s |
+  | With no pauses beside an overloaded shard | 7.7 | 10.8 s |
+  | That, and no [extra turns for small writes](sharing-a-shard.md) | 8.1 | 11.8 s |
+
+  The last two waits were not traced. The first of them was seed 26, which passes on the final code only because its course has changed again.
+- [At full size](where-the-time-goes.md#was-credit-the-cause) the gain was not shown.

@@ -114,7 +114,7 @@ Twelve and forty nodes don't show the tail, which comes from the slowest few mac
 
 ## The release
 
-accb0e27 ran on a third set of machines, once at each load. [The guide](../docs/PERFORMANCE.md#on-a-hundred-nodes) has the figures. The rack was cut after 26, 31 and 28 s.
+accb0e27 ran on a third set of machines, once at each load. Its write p99 was 56 s at a million, 1.1 s at 600,000 and 0.33 s at 350,000. The rack was cut after 26, 31 and 28 s.
 
 - **It keeps every promise at a million,** over 75 million requests. It served 82.1% with a rack lost, where `bare` served 86.1% with none. At 600,000 `bare` had a p99 of 346 ms. We stopped it before its run at 300,000 had ended.
 - **Targets do go back:** 155, 45 and 16 of 40,200. The report does not say which were failovers, and which came from sick nodes. Either may pick a former target.
@@ -150,3 +150,62 @@ Running ahead and balancing both need a third replica to turn to. Two things mig
 
 One machine shows that credit takes an unsteady follower's pauses for a queue, and [that is cured there](pauses.md). But its follower is stopped by a signal, and has an assumed flush time.
 Only separate machines can answer this: **is that also why a lost rack multiplies the tail at full size, and does the cure remove it?** The tail comes from the slowest few machines of a hundred, so a smaller cluster can't show it.
+
+2835598b ("old") and 29c78afe ("new") ran in the order of the columns, on a fourth set of machines, each time on empty nodes. A rack of nine nodes was cut off 28 s into the timed part.
+The new build has the pauses and [the urgent messages](urgent-messages.md). It lacks the later changes, and its release profile was stale. No run broke a promise or failed a move.
+
+| | Old, 350,000 | New | Old, 600,000 | New | New, 350,000 | Old |
+| --- | --- | --- | --- | --- | --- | --- |
+| Served | 100% | 100% | 99.6% | 99.4% | 100% | 100% |
+| A write's p50; p99, ms | 9; 86 | 11; 179 | 27; 9,003 | 30; 8,176 | 11; 126 | 10; 91 |
+| Its p99 once sent | 80 | 154 | 549 | 641 | 116 | 87 |
+| The longest, s: once sent; in all | 1.7; 6.0 | 3.9; 7.9 | 3.6; 58 | 5.5; 43 | 1.8; 2.8 | 2.1; 2.1 |
+| The median second's p99, ms: before the cut; after | 50; 102 | 198; 130 | 6,963; 14,148 | 6,078; 9,703 | 117; 107 | 54; 112 |
+| **After, over before** | 2.0 | 0.7 | 2.0 | 1.6 | 0.9 | 2.1 |
+| The echo's p99, ms: before; after | 28; 35 | 82; 61 | 88; 72 | 73; 80 | 56; 40 | 34; 38 |
+| A write's p99 over the echo's: before; after | 1.8; 2.9 | 2.4; 2.1 | 79; 196 | 83; 122 | 2.1; 2.7 | 1.6; 2.9 |
+| Cores that neighbours took before the cut, of 988 | 97 | 118 | 136 | 135 | 120 | 112 |
+
+**The limit.** At 600,000 `bare` served 95.2% over 30 s with no fault, with a p50 of 15 ms and a p99 of 13 s. So these links can't carry that load. Both builds beat its p99, since they avoid slow machines.
+At 350,000 the limit is two round trips, so about twice the echo's p99.
+
+**The question is not answered.** The old build's tail doubled at the cut, where on the third set it rose 17 times. No machine here was as unsteady as n11 had been, so there was little to cure.
+The new build's ratios meet the goal, but mostly because **it was worse before the cut,** in both runs at 350,000. After the cut the two builds are about level.
+
+Neighbours explain at least part of that. The echo was twice as slow in those runs. Of its samples, 3,928 and 2,281 fell in seconds when one end lost 60% of its CPU, against 1,045 and 1,490.
+Below 45%, its p99 was alike for both builds. But in those worst seconds it was 300 ms against 108 and 131, so the new build may also load a starved machine more. Two runs can't tell.
+
+| Phase, s: half; 90%; the last hypervisor | Old, 350,000 | New | Old, 600,000 | New | New, 350,000 | Old | The limit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The fill | 9.5; 10.2; 11.0 | 11.1; **15.8**; 16.1 | 11.0; 12.0; 13.1 | 11.5; **17.7**; 17.9 | 10.3; **13.1**; 13.4 | 10.5; 11.6; 11.9 | 9.9, as above |
+| The load | 75; 75; 77 | 75; 75; 75 | 83; 92; 112 | 78; 82; 90 | 75; 75; 75 | 75; 75; 75 | 75, or 79 at 600,000 |
+| The moves | 61; 62; 63 | 61; 62; 63 | 61; 63; 64 | 62; 63; 64 | 61; 62; 63 | 61; 62; 64 | 62 |
+| Reading back | 3.3; 3.9; 10.2 | 2.9; 3.8; 9.1 | 3.3; 4.0; 10.4 | 3.6; 5.6; 10.3 | 2.9; 3.6; 7.3 | 3.2; 3.7; 6.7 | Not counted |
+
+**The new build's fill had a longer tail in all three runs. That is untraced.** Nodes are overloaded in a fill, and the later rule that [a busy shard has no pauses](pauses.md#decision) may or may not mend it.
+
+| After the cut, cores: median; 90%; most | A node, of 6: old, 600,000 | New | A hypervisor, of 4: old | New |
+| --- | --- | --- | --- | --- |
+| Computing in Baton | 0.97; 1.10; 1.23 | 1.03; 1.17; 1.37 | 0.54; 0.63; 0.72 | 0.58; 0.68; 0.77 |
+| Sending: the tunnel's one thread | 0.72; 0.78; 0.86 | 0.71; 0.78; 0.81 | 0.50; 0.55; 0.63 | 0.49; 0.55; 0.61 |
+| Taken by neighbours | 0.42; 1.97; 3.72 | 0.53; 2.19; 3.38 | 0.35; 1.48; 2.64 | 0.36; 1.40; 2.06 |
+| Baton's threads waiting for a CPU | 0.31; 0.44; 0.86 | 0.32; 0.55; 0.84 | 0.62; 1.31; 2.01 | 0.65; 1.25; 2.12 |
+| Idle | 2.10; 2.51; 2.64 | 2.01; 2.42; 2.61 | 1.70; 2.10; 2.29 | 1.70; 2.00; 2.29 |
+| The share of time in which the disk had work | 0.49; 0.54; 0.65 | 0.48; 0.55; 0.60 | | |
+
+**Why the last were last.** Of the slowest 153 disks, 148, 107 and 151 had a replica in the lost rack under the old build, and 60, 91 and 131 under the new. In five runs of the six, one machine had a replica of 73 to 132 of them.
+It had lost 2 to 3.7 cores to neighbours. At 600,000 nearly all of the p99 is a wait in the VM, since a disk gets only 16 requests divided by their latency.
+
+| Targets that went back, by the change that took them there | Old, 350,000 | New | Old, 600,000 | New | New, 350,000 | Old |
+| --- | --- | --- | --- | --- | --- | --- |
+| The node that they had gone to fell sick | 138 | 10 | 61 | 132 | 11 | 14 |
+| It was lost | 6 | 25 | 74 | 62 | 34 | 17 |
+| Their histories show no return | 0 | 16 | 0 | 0 | 0 | 0 |
+
+None went back by a handover for balance. A target that leaves a sick or lost node has two followers to choose from, and the choice forgets where it has been ([T983](bugs/T983-failovers-return-targets-to-nodes-that-they-left.md)).
+
+### What stands in the way
+
+- **The tunnel.** Its one thread takes 0.7 of a core at the median node at 600,000, so a machine that loses half of its CPU can't carry its share. `bare` shows that with no storage at all.
+- **The neighbours.** They move the p99 by more than any change of ours does, from one run to the next. To compare two builds here would take many runs, or one build that changes its rules every few seconds.
+- **A slow machine beside a lost replica** is in each of its volumes' writes until they are rebuilt. No flow control can hide it.
