@@ -25,6 +25,9 @@ pub struct Saved {
     unsent: Bytes,
     knock: Knock,
     refusal: Option<Refusal>,
+    /// It comes in the annex.
+    #[serde(skip)]
+    pub replayed: Vec<Request>,
 }
 
 impl Client {
@@ -43,6 +46,7 @@ impl Client {
             unsent: self.outbox.to_bytes(),
             knock: self.knock.clone(),
             refusal: self.refusal,
+            replayed: Vec::new(),
         }
     }
 
@@ -65,7 +69,7 @@ impl Client {
             data.extend_from_slice(&so_far);
             (request, data)
         });
-        this.outbox = Outbox::with(saved.unsent);
+        (this.outbox, this.replayed) = (Outbox::with(saved.unsent), saved.replayed);
         Ok(this)
     }
 

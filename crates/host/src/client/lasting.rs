@@ -59,6 +59,13 @@ impl Client {
         self.lasting.as_ref().is_some_and(|it| it.record.must_wait(request))
     }
 
+    /// See [`Record::note_rival`]. A device gains nothing by it, since the kernel would resend those requests.
+    pub fn note_rival(&mut self, write: &Request) {
+        if let Some(lasting) = self.lasting.as_mut().filter(|_| !self.is_device) {
+            lasting.record.note_rival(write);
+        }
+    }
+
     /// See [`Record::trim`].
     pub fn trim_record(&mut self) -> bool {
         self.lasting.as_mut().is_some_and(|it| it.record.trim())
@@ -84,6 +91,7 @@ impl Client {
         let [input, unsent] = record.contents();
         (this.phase, this.is_device, this.is_readable) =
             (Phase::Transmission(terms), is_device, true);
+        this.replayed = record.writes();
         (this.is_vetted, this.outbox) = (true, Outbox::with(unsent.into()));
         this.lasting = Some(Box::new(Lasting { record, waiting: Vec::new(), _lease }));
         Ok(Some((this, input)))
@@ -121,15 +129,6 @@ impl Client {
         let mut next = Some((*request, result));
         while let Some((request, result)) = next.take() {
             let Some(lasting) = &mut self.lasting else { return self.put_reply(&request, result) };
-            let result = match result {
-                // That error promises that nothing has landed.
-                Err(Errno::Perm)
-                    if request.command.changes_data() && lasting.record.is_replayed(&request) =>
-                {
-                    Err(Errno::Io)
-                }
-                other => other,
-            };
             if lasting.record.must_wait(&request) {
                 return lasting.waiting.push((request, result));
             }

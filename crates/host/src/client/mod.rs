@@ -106,6 +106,8 @@ pub struct Client {
     /// It has been decided whether its connection is to last.
     pub is_vetted: bool,
     lasting: Option<Box<Lasting>>,
+    /// The unanswered writes that an agent may have carried out before it crashed.
+    pub replayed: Vec<Request>,
     /// Set while its requests wait for those that the kernel has yet to resend.
     pub resends: Option<Box<Resends>>,
     stream: UnixStream,
@@ -194,6 +196,7 @@ impl Client {
             refusal: None,
             is_vetted: false,
             lasting: None,
+            replayed: Vec::new(),
             resends: None,
             stream,
             phase: Phase::Handshake(Handshake::greet(&mut outbox.headers)),
@@ -462,7 +465,12 @@ impl Client {
         Ok(())
     }
 
-    pub fn reply(&mut self, request: &Request, result: Result<Completion, Errno>) {
+    pub fn reply(&mut self, request: &Request, mut result: Result<Completion, Errno>) {
+        if let Some(at) = self.replayed.iter().position(|it| it == request) {
+            self.replayed.swap_remove(at);
+            // EPERM promises that nothing has landed.
+            result = result.map_err(|it| if matches!(it, Errno::Perm) { Errno::Io } else { it });
+        }
         match self.lasting {
             Some(_) => self.reply_in_order(request, result),
             None => self.put_reply(request, result),

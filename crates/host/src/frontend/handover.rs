@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{Frontend, Pending, Requests};
 use crate::client::{self, Client, Loan};
 use crate::handover::{Descriptor, Incoming, Outgoing};
+use crate::nbd::Request;
 
 /// That of a request whose client was closed before the handover.
 const NO_CLIENT: Token = Token(usize::MAX);
@@ -31,6 +32,13 @@ pub struct Saved {
 pub struct SavedToken(usize);
 
 impl Saved {
+    /// Takes in what [`Frontend::replayed`] has said.
+    pub fn add_replayed(&mut self, mut replayed: BTreeMap<usize, Vec<Request>>) {
+        for (token, client) in &mut self.clients {
+            client.replayed = replayed.remove(token).unwrap_or_default();
+        }
+    }
+
     pub fn take_listeners(
         &mut self,
         descriptors: &mut Incoming,
@@ -40,6 +48,12 @@ impl Saved {
 }
 
 impl Frontend {
+    /// The writes that may have landed before a crash, by their clients' tokens.
+    pub fn replayed(&self) -> BTreeMap<usize, Vec<Request>> {
+        let clients = self.clients.iter().filter(|it| !it.1.replayed.is_empty());
+        clients.map(|(token, it)| (token.0, it.replayed.clone())).collect()
+    }
+
     pub fn save<'a>(&'a self, descriptors: &mut Outgoing<'a>) -> Saved {
         let doors = || self.doors.iter().map(|(generation, door)| (*generation, door));
         let listeners = doors().filter_map(|(its, door)| Some((its, door.listener.as_ref()?)));

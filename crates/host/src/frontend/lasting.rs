@@ -7,7 +7,7 @@ use baton_proto::Time;
 use mio::Token;
 use tracing::{info, warn};
 
-use super::{Frontend, READ_BYTES, ToAgent};
+use super::{Frontend, Pending, READ_BYTES, ToAgent};
 use crate::client::{Client, Loan, Resends, SETTLING_TIME};
 use crate::devices;
 use crate::lasting::Connection;
@@ -91,6 +91,20 @@ impl Frontend {
             && let Err(error) = client.start_lasting(holder, &export)
         {
             warn!(generation = %client.generation, %error, "a crash would close a client's connection");
+        }
+    }
+
+    /// Call it before a write is answered, so that no replay on another connection to its disk undoes it.
+    pub(super) fn tell_rivals_of(&mut self, write: &Pending) {
+        if self.clients.get(&write.client).is_some_and(|it| it.is_alone) {
+            return;
+        }
+        let Some(door) = self.doors.get(&write.key.generation) else { return };
+        for token in door.clients.iter().filter(|it| **it != write.client) {
+            let rival = self.clients.get_mut(token);
+            if let Some(rival) = rival.filter(|it| it.volume() == Some(write.key.volume)) {
+                rival.note_rival(&write.request);
+            }
         }
     }
 

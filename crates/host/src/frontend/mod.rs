@@ -479,7 +479,8 @@ impl Frontend {
                 if self.has_devices
                     && of_device().is_some_and(|it| self.has_passed_a_write(id, it)) =>
             {
-                self.hold(now, id)
+                self.hold(now, id);
+                self.wake_followers(now, id);
             }
             // Its guest has lost the disk, and must not run on through an error.
             Err(IoError::Unconfirmed) if pending().is_some_and(|it| Backend::owns(it.client)) => {
@@ -621,6 +622,9 @@ impl Frontend {
     fn reply(&mut self, now: Time, id: u64, result: Result<Completion, Errno>) {
         self.wake_followers(now, id);
         let Some(pending) = self.requests.pending.remove(&id) else { return };
+        if pending.request.command.changes_data() {
+            self.tell_rivals_of(&pending);
+        }
         let mut latency = now - pending.received_at;
         self.metrics.observe(&pending.request, result.as_ref().err().copied(), latency);
         if matches!(result, Err(Errno::NoSpc)) && Backend::owns(pending.client) {

@@ -33,7 +33,7 @@ impl Frontend {
             && self.colliding(id).any(|other| other < id)
     }
 
-    /// Call it before the request is answered. A write that waits for it need not wait for the next try.
+    /// Call it as the agent is done with the request, before any answer. A write that waits for it need not wait for the next try.
     pub(super) fn wake_followers(&mut self, now: Time, id: u64) {
         if !self.requests.held.is_empty()
             && self.colliding(id).any(|it| self.requests.held.contains(&it))

@@ -259,3 +259,18 @@ fn a_devices_write_that_has_passed_one_that_lacked_room_is_done_again_behind_tha
     }
     assert!(frontend.requests.pending.is_empty());
 }
+
+/// T1303.
+#[test]
+fn a_write_that_is_held_behind_another_has_that_one_tried_at_once() {
+    let mut host = Host::new();
+    host.frontend.has_devices = true;
+    let mut device = host.connect();
+    device.write_all(&[write(OLD_BYTES), write(NEW_BYTES)].concat()).unwrap();
+    host.turn(|| {});
+    let Host { frontend, agent, .. } = &mut host;
+    frontend.finish(Time(0), 1, Err(IoError::NoSpace));
+    frontend.finish(Time(0), 2, Ok(Completion::Ok));
+    frontend.receive(Time(0), agent, &mut [0; READ_BYTES]);
+    assert_eq!(frontend.requests.held, [2]);
+}

@@ -62,6 +62,8 @@ pub struct Annex {
     /// Since when libvirt's connection has brought every guest's end.
     pub watched_since: Option<Time>,
     pub devices_made_at: BTreeMap<Generation, Time>,
+    /// The unanswered writes that may have landed before a crash, by their clients' tokens.
+    pub replayed: BTreeMap<usize, Vec<crate::nbd::Request>>,
 }
 
 /// What the agent's last process has left to this one.

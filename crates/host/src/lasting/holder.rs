@@ -150,8 +150,13 @@ pub fn run_holder(path: &Path, is_detached: bool) -> io::Result<()> {
     loop {
         if let Ok(socket) = net::accept_with(io::stdin(), SocketFlags::CLOEXEC) {
             // It ends only as the agent does.
-            serve(&Line(socket), &mut connections).ok();
-            (alone_since, stranger_reviews) = (Instant::now(), 0);
+            let mut has_served = false;
+            serve(&Line(socket), &mut connections, &mut has_served).ok();
+            stranger_reviews = 0;
+            // One that has failed as it started has only asked for the list.
+            if has_served {
+                alone_since = Instant::now();
+            }
         }
         connections.retain(|_, it: &mut Connection| {
             let Flags { is_whole, is_device } = Flags::of(&it.record);
@@ -170,10 +175,17 @@ pub fn run_holder(path: &Path, is_detached: bool) -> io::Result<()> {
     }
 }
 
-fn serve(line: &Line, connections: &mut BTreeMap<u64, Connection>) -> io::Result<()> {
+fn serve(
+    line: &Line,
+    connections: &mut BTreeMap<u64, Connection>,
+    has_served: &mut bool,
+) -> io::Result<()> {
     loop {
         match line.receive(None)? {
-            (KEEP, id, Some(connection)) => _ = connections.insert(id, connection),
+            (KEEP, id, Some(connection)) => {
+                connections.insert(id, connection);
+                *has_served = true;
+            }
             (LIST, ..) => {
                 connections.iter().try_for_each(|(id, it)| line.keep(*id, it))?;
                 line.send(LIST, 0, &[])?;

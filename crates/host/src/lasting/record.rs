@@ -51,7 +51,7 @@ const REPLAYS_MAX: u8 = 8;
 
 #[repr(C)]
 struct Head {
-    /// It has every unanswered request, and the connection is used in no other way.
+    /// It has every unanswered request, each may be replayed, and the connection is used in no other way.
     is_whole: AtomicU8,
     is_device: AtomicU8,
     /// Another thread has found that the connection need not last.
@@ -122,7 +122,8 @@ fn in_order(store: impl FnOnce()) {
 struct Entry {
     request: Request,
     at: usize,
-    is_replayed: bool,
+    /// Another connection's write of the same bytes has been answered meanwhile.
+    is_overtaken: bool,
 }
 
 impl Entry {
@@ -319,9 +320,18 @@ impl Record {
         earlier.any(|it| it.collides_with(request)) && self.position(request).is_some()
     }
 
-    /// Whether an earlier agent may have carried it out.
-    pub fn is_replayed(&self, request: &Request) -> bool {
-        self.position(request).is_some_and(|it| self.entries[it].is_replayed)
+    /// Call it before another connection's write is answered. A replay of the requests that overlap it would undo
+    /// it, so the record is not whole until those are answered.
+    pub fn note_rival(&mut self, write: &Request) {
+        for entry in self.entries.iter_mut().filter(|it| it.request.collides_with(write)) {
+            entry.is_overtaken = true;
+            in_order(|| self.memory.head().is_whole.store(0, Relaxed));
+        }
+    }
+
+    /// The unanswered requests that change data.
+    pub fn writes(&self) -> Vec<Request> {
+        self.entries.iter().map(|it| it.request).filter(|it| it.command.changes_data()).collect()
     }
 
     /// `fill` writes the reply, which has so many bytes.
@@ -338,12 +348,20 @@ impl Record {
                 let input = self.area(Way::Input);
                 in_order(|| input[entry.at] = ANSWERED);
                 self.answered_bytes += entry.bytes();
+                if entry.is_overtaken {
+                    self.review_wholeness();
+                }
             }
             None => {
                 self.unrecorded -= 1;
-                in_order(|| head.is_whole.store((self.unrecorded == 0).into(), Relaxed));
+                self.review_wholeness();
             }
         }
+    }
+
+    fn review_wholeness(&self) {
+        let is_whole = self.unrecorded == 0 && !self.entries.iter().any(|it| it.is_overtaken);
+        in_order(|| self.memory.head().is_whole.store(is_whole.into(), Relaxed));
     }
 
     /// Says how many bytes of the replies the socket has taken.
@@ -425,7 +443,7 @@ impl Record {
                 header[0] = Request::FIRST_BYTE;
             }
             let Ok(Some(request)) = decode_request(&header) else { return };
-            let entry = Entry { request, at, is_replayed };
+            let entry = Entry { request, at, is_overtaken: false };
             self.parsed += entry.bytes();
             self.entries.extend((!is_answered).then_some(entry));
         }

@@ -89,6 +89,7 @@ impl Server {
         let annex = file_with(&serde_json::to_vec(&Annex {
             watched_since: self.libvirt.watched_since(),
             devices_made_at: self.exports.devices_made_at(),
+            replayed: self.frontend.replayed(),
         })?)?;
         let mut descriptors = Outgoing::default();
         let exports = self.agent.generations().filter_map(|it| self.agent.exported(it));

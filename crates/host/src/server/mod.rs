@@ -181,8 +181,9 @@ impl Server {
 
     fn take_over(
         &mut self,
-        Inheritance { state, mut descriptors, .. }: Inheritance,
+        Inheritance { mut state, annex, mut descriptors }: Inheritance,
     ) -> io::Result<()> {
+        state.frontend.add_replayed(annex.replayed);
         self.agent.take_over(state.agent);
         self.frontend.restore(state.frontend, &mut descriptors)?;
         self.frontend.note_orphans(&mut self.agent);

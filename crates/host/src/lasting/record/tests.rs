@@ -141,6 +141,22 @@ fn a_record_is_whole_only_between_its_last_unrecorded_answer_and_its_drop() {
     assert!(!Flags::of(&file).is_whole && Record::recover(&file).is_none());
 }
 
+/// L1301.
+#[test]
+fn a_record_is_not_whole_while_a_replay_would_undo_a_rivals_write() {
+    let writes = [write(1, 0, 512), write(2, 512, 512), write(3, 1024, 512)];
+    let (mut record, file, requests) = with_requests(&writes, 0);
+    let rival = |offset, length| decode_request(&write(9, offset, length)).unwrap().unwrap();
+    record.note_rival(&rival(1536, 512));
+    assert!(Flags::of(&file).is_whole);
+    record.note_rival(&rival(0, 1024));
+    for request in &requests[..2] {
+        assert!(!Flags::of(&file).is_whole && Record::recover(&file).is_none());
+        record.answer(request, 0, |_| {});
+    }
+    assert!(Flags::of(&file).is_whole);
+}
+
 #[test]
 fn a_request_that_no_agent_lives_to_answer_is_not_replayed_for_ever() {
     let (record, file, _) = with_requests(&[write(1, 0, 512)], 0);
