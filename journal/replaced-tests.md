@@ -1652,7 +1652,7 @@ Model-reviewed: as strict for the new rule.
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `the_unluckiest_write_keeps_the_promise…` | Seed 17 no longer shows [T260](bugs/T260-a-rack-lost-in-a-starved-and-lossy-fleet.md), so it has a test with no mark, which holds the 10 s. The mark has moved to seed 90, whose stall of 11.1 s may not grow. Seed 17's could not pass 10.5 s. | Not yet reviewed. |
+| `the_unluckiest_write_keeps_the_promise…` | Seed 17 no longer shows [T260](bugs/T260-a-rack-lost-in-a-starved-and-lossy-fleet.md), so it has a test with no mark, which holds the 10 s. The mark has moved to seed 90, whose stall of 11.1 s may not grow. Seed 17's could not pass 10.5 s. Seed 90 then stopped showing it too, and has joined seed 17. The mark is now on seed 45, whose stall may not pass 10.7 s. | Not yet reviewed. |
 | The tests of block devices in guests | Each guest runs at the high priority that the CSI driver's had, after two passed their 240 s on a machine with a load of 80. No limit has changed. | Not yet reviewed. |
 
 ## Connections that last

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, in about one seed of thirty. Its worst cases were [the simulator's fault](#the-write-of-113-s). No answer is wrong, and only the lost rack's targets move.
+Open, in about one seed of two hundred. Its worst cases were [the simulator's fault](#the-write-of-113-s). No answer is wrong, and only the lost rack's targets move.
 
 ## How it showed
 
@@ -63,6 +63,7 @@ The two waits in the middle are what keeps such a fleet's targets in place.
 
 ## Tests
 
-`the_unluckiest_write_keeps_the_promise…` runs seed 90, and is expected to fail. Three other tests have seeds 0 to 3 and 17, with no mark.
+`the_unluckiest_write_keeps_the_promise…` runs seed 45, and is expected to fail. Three other tests have seeds 0 to 3, 17 and 90, with no mark.
 
 Seed 17 showed it until the fixes after 0.4.0 changed its course, and now waits for under 10 s. That is no cure: of about 200 further seeds, seed 90 waited for 11.1 s, and the next worst for 9.5.
+Since credit covers [pauses](../pauses.md), seed 90 waits for 7.4 s. Of 237 seeds, seed 45 then waited for 10.6 s, and the next worst for just under 10.

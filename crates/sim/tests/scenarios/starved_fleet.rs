@@ -186,19 +186,21 @@ fn no_write_outlasts_the_promise_when_a_starved_and_lossy_fleet_loses_a_rack() -
 
 #[test]
 fn nor_does_one_in_a_seed_that_has_failed() -> Verdict {
-    let (mut fleet, rack) = lose_a_rack_when_starved_and_lossy(17)?;
-    assert_eq!(fleet.needless_changes(&rack), 0);
-    fleet.assert_only_slowed(&rack);
-    Ok(())
+    [17, 90].into_iter().try_for_each(|seed| {
+        let (mut fleet, rack) = lose_a_rack_when_starved_and_lossy(seed)?;
+        assert_eq!(fleet.needless_changes(&rack), 0);
+        fleet.assert_only_slowed(&rack);
+        Ok(())
+    })
 }
 
 /// About one seed in two hundred has the bad luck.
 #[test]
 fn the_unluckiest_write_keeps_the_promise_when_a_starved_and_lossy_fleet_loses_a_rack() -> Verdict {
     baton_known_bug::known_bug!("T260" fails with "a write waited for");
-    let (mut fleet, rack) = lose_a_rack_when_starved_and_lossy(90)?;
+    let (mut fleet, rack) = lose_a_rack_when_starved_and_lossy(45)?;
     // The mark excuses neither of these.
-    assert!(fleet.longest_wait < ms(11_100), "the stall has grown");
+    assert!(fleet.longest_wait < ms(10_700), "the stall has grown");
     assert_eq!(fleet.needless_changes(&rack), 0);
     fleet.assert_only_slowed(&rack);
     Ok(())
