@@ -3,7 +3,8 @@
 Its successor writes the same block, which the restarted agent acknowledges. Up to 3 s later the kernel sends the dead
 writer's write again, and the agent applies that on top.
 
-In the later tries the holder is killed too, so the connection is lost. The second write may then fail instead.
+In the later tries the holder is killed too, so the connection is lost. The second write may then fail, and
+is made again at once. So every try is judged by a read.
 
 With `control`, the agent is only paused.
 """
@@ -49,8 +50,9 @@ for block in range(6):
     answer = until(lambda block=block: machine.ok(f"cat /second{block}.log"), "the second write was answered", 20)
     if "wrote 4096" not in answer:
         assert block >= 3 and "Input/output error" in answer, answer
-        print(f"block {block}: the second write has failed")
-        continue
+        print(f"block {block}: the second write has failed, and is made again")
+        answer = machine.ok(write(2, block))
+        assert "wrote 4096" in answer, answer
     time.sleep(4)
     found = machine.ok(f"dd if={device} bs=4k skip={block} count=1 iflag=direct status=none | od -An -tu1 -N1")
     print(
