@@ -44,10 +44,20 @@ fn a_link_that_is_pointed_at_a_mapping_stays_so_while_that_lasts() {
     run_in_guest(Linux::V6_1, "mapping.sh", &["dmsetup"], GUEST_SECONDS_MAX);
 }
 
+#[test]
+fn a_link_to_a_mapping_outlasts_a_lost_connection() {
+    run_with_lost_connections(Linux::V6_1, "mapping.sh", &["dmsetup"]);
+}
+
 /// L920.
 #[test]
 fn a_detach_waits_for_an_absent_agent_to_save_what_the_kernel_has_buffered() {
     run_in_guest(Linux::V6_1, "detach.sh", &[], GUEST_SECONDS_MAX);
+}
+
+#[test]
+fn a_detach_waits_for_an_absent_agent_though_the_connection_is_lost() {
+    run_with_lost_connections(Linux::V6_1, "detach.sh", &[]);
 }
 
 /// L921, H963.
@@ -63,14 +73,37 @@ fn a_growth_that_waits_for_requests_survives_a_crash_a_reload_and_a_detach() {
 }
 
 #[test]
+fn a_growth_that_waits_for_requests_survives_lost_connections() {
+    run_with_lost_connections(Linux::V6_12, "growth.sh", &[]);
+}
+
+#[test]
 #[ignore = "it waits in vain for a minute"]
 fn a_growth_survives_a_kill_of_its_resizer() {
     baton_known_bug::known_bug!("H956" fails with "waited in vain until has_grown");
     run_in_guest(Linux::V6_12, "killed_resizer.sh", &[], GUEST_SECONDS_MAX);
 }
 
+/// Each `$CRASH` of the script kills the agent's holder too.
+fn run_with_lost_connections(linux: Linux, script: &str, programs: &[&str]) {
+    let arguments = format!("{KERNEL_ARGUMENTS} CRASH=crash_with_holder");
+    let console = boot(linux, script, programs, GUEST_SECONDS_MAX, &arguments);
+    assert!(console.contains("A connection is lost"), "{console}");
+}
+
 /// The guest has busybox, `baton` and a mock of libvirt, and these of the machine's programs in `/usr/bin`.
 pub fn run_in_guest(linux: Linux, script: &str, programs: &[&str], seconds_max: u32) {
+    boot(linux, script, programs, seconds_max, KERNEL_ARGUMENTS);
+}
+
+/// Returns the console's output, once the script has passed.
+fn boot(
+    linux: Linux,
+    script: &str,
+    programs: &[&str],
+    seconds_max: u32,
+    arguments: &str,
+) -> String {
     let dir = temporary_folder();
     let (root, initrd) = (dir.path().join("root"), dir.path().join("initrd"));
     let add = |from: &Path, to: &str| {
@@ -113,7 +146,7 @@ pub fn run_in_guest(linux: Linux, script: &str, programs: &[&str], seconds_max: 
         linux.folder().join("vmlinuz").display(),
         initrd.display()
     );
-    let console =
-        Ran::from(Command::new("timeout").args(qemu.split(' ')).arg(KERNEL_ARGUMENTS)).ok();
+    let console = Ran::from(Command::new("timeout").args(qemu.split(' ')).arg(arguments)).ok();
     assert!(console.contains("passed."), "{console}");
+    console
 }

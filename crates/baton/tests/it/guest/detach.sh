@@ -33,7 +33,7 @@ is_saved
 echo "And for one that is slow to come back from a crash"
 buffer 1
 has "$a" 0
-crash h1
+$CRASH h1
 begin_detach
 start h1
 wait $call
@@ -42,7 +42,7 @@ is_saved
 echo "If the agent stays away, the detach succeeds, and says that writes may be lost"
 buffer 2
 has "$a" 1
-crash h1
+$CRASH h1
 detach
 grep 'may be lost' /warning
 # Powering off would wait for the device.

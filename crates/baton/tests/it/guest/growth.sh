@@ -29,7 +29,7 @@ dd if=/dev/zero of="$a" bs=4M seek=1 count=1 oflag=direct conv=notrunc status=no
 wait_until is_sent
 call volume grow a --size 96M & growth=$!
 wait_until has_begun 96
-crash h1; start_gated
+$CRASH h1; start_gated
 put "$b" 0
 wait $write; wait $growth
 has_mib 96
@@ -60,7 +60,7 @@ begin_growth() {
     wait_until has_resizer
 }
 open_gate() { wait_until is_sent; : >/gate; rm /gate; wait_until kernel_waits; }
-crash_and_start() { crash h1; start_gated; wait_until reload; }
+crash_and_start() { $CRASH h1; start_gated; wait_until reload; }
 
 mib=128 n=3
 for fault in reload crash_and_start; do
@@ -82,7 +82,7 @@ echo "If the export ends meanwhile, that write fails, and the host goes on makin
 begin_growth 256
 refuse put "$a" 7 & write=$!
 wait_until is_sent
-crash h1
+$CRASH h1
 call attachment delete vm-a --force
 open_gate
 start_gated

@@ -28,8 +28,7 @@ baton volume grow a --size 128M --dir /cluster
 has_size "$a" $((128 << 20))
 
 echo "A device keeps its connection through a crash, so the kernel has no write to resend (L918)"
-holder() { ps -o pid,args | awk '/[h]ost holder .*h1.*detached/ { print $1 }'; }
-holds_both() { [ "$(ls -l "/proc/$(holder)/fd" | grep -c baton-connection)" = 2 ]; }
+holds_both() { [ "$(ls -l "/proc/$(holder h1)/fd" | grep -c baton-connection)" = 2 ]; }
 wait_until holds_both
 kill -STOP "$(agent h1)"
 put "$a" 1 & sent=$!
@@ -45,8 +44,7 @@ before=$(readlink "$a")
 kill -STOP "$(agent h1)"
 put "$a" 2 & sent=$!
 wait_until is_sent "$a"
-crash h1
-kill -KILL "$(holder)"
+crash_with_holder h1
 put "$b" 3 & held=$!
 # Longer than the kernel's interval between looks at a request, each of which could fail it.
 sleep 7
@@ -82,10 +80,8 @@ for place in 10 11 12 13; do
     (while [ ! -e /enough ]; do writer $place; done) &
     writers="$writers $!"
 done
-for round in 1 2 3; do
-    sleep 1; crash h1
-    [ $round != 2 ] || kill -KILL $(holder) || true
-    start h1; has "$a" 0
+for fault in crash crash_with_holder; do
+    for _ in 1 2 3; do sleep 1; $fault h1; start h1; has "$a" 0; done
 done
 touch /enough
 for pid in $writers; do wait "$pid"; done

@@ -25,6 +25,20 @@ agent() { ps -o pid,args | awk "/[h]ost run .*$1.toml/ { print \$1 }"; }
 is_gone() { [ "$(ls "/proc/$1/task" 2>/dev/null | wc -l)" -le 1 ]; }
 crash() { pid=$(agent "$1"); kill -KILL "$pid"; wait_until is_gone "$pid"; }
 dead_links() { dmesg | grep -c 'Receive control failed' || true; }
+holder() { ps -o pid,args | awk "/[h]ost holder .*$1.*detached/ { print \$1 }"; }
+has_holder() { [ -n "$(holder "$1")" ]; }
+has_lost_links() { [ "$(dead_links)" -gt "$1" ]; }
+# The holder would keep the devices' connections.
+crash_with_holder() {
+    wait_until has_holder "$1"
+    lost=$(dead_links)
+    crash "$1"
+    pid=$(holder "$1"); kill -KILL "$pid"; wait_until is_gone "$pid"
+    wait_until has_lost_links "$lost"
+    echo "A connection is lost"
+}
+# The kernel's command line may choose the other kind.
+: "${CRASH:=crash}"
 # Descriptor 3 holds a device open, and an agent must not inherit that.
 start() {
     LIBVIRT_DEFAULT_URI="qemu:///system?socket=/tmp/$1.libvirt" \

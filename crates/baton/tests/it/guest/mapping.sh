@@ -24,7 +24,7 @@ mv "${a%/*}/CuTemporary" "$a"
 leads_to "/dev/mapper/$name"
 baton host restart --config "$(config h1)"
 leads_to "/dev/mapper/$name"
-crash h1; start h1
+$CRASH h1; start h1
 leads_to "/dev/mapper/$name"
 dd if=/dev/zero of="$a" bs=64k count=1 oflag=direct conv=notrunc status=none
 has "$device" 0
