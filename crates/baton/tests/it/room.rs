@@ -345,10 +345,21 @@ fn a_node_that_is_paused_while_sparse_clones_are_made_reserves_only_what_they_ne
 
 #[test]
 fn a_node_that_is_down_during_a_sparse_revert_reserves_only_what_that_needs() {
+    miss_a_sparse_revert(UNIT as usize, 24 * MIB, 26 * MIB);
+}
+
+/// A row's first block takes a unit, and each later one only itself. With their pages that is 84 KiB.
+#[test]
+fn a_node_that_is_down_during_a_revert_of_single_blocks_reserves_only_what_that_needs() {
+    miss_a_sparse_revert(BLOCK, 9 * MIB, 11 * MIB);
+}
+
+/// Each of 128 rows is held twice, and the revert needs room for it once more.
+fn miss_a_sparse_revert(row_bytes: usize, counted_min: u64, reserved_max: u64) {
     let cluster = TestCluster::with(shape(3));
     let mut disk = disk(&cluster, "v", GIB);
     for day in ["monday", "tuesday"] {
-        (0..128).for_each(|at| disk.write(at * MIB, &[1; UNIT as usize]).unwrap());
+        (0..128).for_each(|at| disk.write(at * MIB, &vec![1; row_bytes]).unwrap());
         cluster.api.snapshot(day, &["v"]);
     }
     assert_eq!(cluster.api.delete("attachments/v").status, 204);
@@ -360,8 +371,9 @@ fn a_node_that_is_down_during_a_sparse_revert_reserves_only_what_that_needs() {
     delay_disk(&cluster, "n1", 100);
     wait_until("it counted the revert", || {
         let Node { used_bytes, reserved_bytes, .. } = cluster.api.get("nodes/n1").ok();
-        assert!(reserved_bytes <= 26 * MIB, "{} MiB are reserved", reserved_bytes / MIB);
-        used_bytes + reserved_bytes >= 24 * MIB
+        println!("{used_bytes} bytes are used, and {reserved_bytes} reserved");
+        assert!(reserved_bytes <= reserved_max, "{reserved_bytes} bytes are reserved");
+        used_bytes + reserved_bytes >= counted_min
     });
 }
 
