@@ -132,13 +132,20 @@ impl Volume {
     /// row, and a snapshot only those that have been written.
     fn check_deletion(&mut self, at: usize) {
         self.merge_down();
-        // Promotions follow a merge. One that ended later would keep a home which was counted as freed.
+        let (said_at_once, promoted) =
+            (self.held_alone()[at], self.rig.store.stats().promoted_blocks);
         self.rig.rest(2);
+        let promoted = self.rig.store.stats().promoted_blocks - promoted;
         let (said, before) = (self.held_alone()[at], self.rig.store.footprint_bytes(VOLUME));
         self.delete(self.snapshots()[at].id);
         self.merge_down();
         let freed = before.saturating_sub(self.rig.store.footprint_bytes(VOLUME));
         assert!((said..=said + 2 * 4096).contains(&freed), "{said} were to go, and {freed} have");
+        // Promotions follow a merge, and each block of those may keep a home that was counted as freed.
+        assert!(
+            said_at_once <= freed + promoted * 64 * 1024,
+            "{said_at_once} were to go before {promoted} promotions, and {freed} have"
+        );
     }
 
     fn crash(mut self) -> Self {
@@ -527,17 +534,26 @@ fn a_revert_takes_back_only_the_blocks_that_have_changed() {
 #[test]
 fn a_replica_that_missed_a_reverts_reservation_goes_by_the_size_in_its_entry() {
     const SPARSE: u64 = 2 * (64 + 4) * 1024;
-    // The second is a mere bound, which is more than its two extents can take.
-    for (told, reserved) in [(SPARSE, SPARSE), (100 * MIB, 2 * (MIB + 4096))] {
-        let config = Config { memory_bytes: u64::MAX, ..Config::tiny() };
+    // Two rows take a unit and two a block, each with a page. Where memory is scarce, each counts as a unit.
+    const STORED: u64 = 2 * (64 + 4) * 1024 + 2 * (4 + 4) * 1024;
+    const PRICED: u64 = 4 * 64 * 1024;
+    // A size of 100 MiB is a mere bound, which is more than its two extents can take.
+    const FULL: u64 = STORED + 2 * (MIB + 4096);
+    for (memory_bytes, held, told, footprint) in [
+        (u64::MAX, STORED, SPARSE, STORED + SPARSE),
+        (u64::MAX, STORED, 100 * MIB, FULL),
+        (0, PRICED, SPARSE, PRICED + SPARSE),
+        (0, PRICED, 100 * MIB, FULL),
+    ] {
+        let config = Config { memory_bytes, ..Config::tiny() };
         let mut volume = Volume::new(Rig::open(vec![MemoryDisk::new(1)], config).unwrap());
         let scatter = |it: &mut Volume| [0, 256].map(|first| it.write(Blocks { first, count: 1 }));
         scatter(&mut volume);
         let snapshot = volume.take();
         scatter(&mut volume);
-        let held = volume.rig.store.footprint_bytes(VOLUME);
+        assert_eq!(volume.rig.store.footprint_bytes(VOLUME), held);
         volume.revert(snapshot, Some(held + told));
-        assert_eq!(volume.rig.store.footprint_bytes(VOLUME), held + reserved);
+        assert_eq!(volume.rig.store.footprint_bytes(VOLUME), footprint);
     }
 }
 
