@@ -1698,3 +1698,9 @@ These took a crash of the agent as the way to close a guest's connection, which 
 | `a_full_rack_of_three_leaves_no_room` | It asserted the refusal that was [W940](bugs/W940-one-full-node-bars-every-creation.md). `one_full_rack_of_three_is_done_without_and_two_leave_no_room` asserts that the full shard comes last, that none is used while its rack has another, and the same refusal once a second is full or down. | Not yet reviewed. |
 | `a_replica_that_missed_a_reverts_reservation_goes_by_the_size_in_its_entry` | Its store now has ample memory, since its figures are of blocks, and a size now includes [the price of rows](row-price.md). No assertion has changed. | Not yet reviewed. |
 | `a_node_that_is_down_during_a_sparse_revert_reserves_only_what_that_needs` | It wrote 4 KiB in each MiB, which counted as 64 KiB. It now writes 64 KiB, so that its limits stand. | Not yet reviewed. |
+
+## The attacher's wrong variants
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_wrong_variant_of_each_rule_is_caught` | Since [W931](bugs/W931-a-vm-migrates-onto-a-salvaged-copy.md)'s fix, rule 7 bars a launcher whose connection has gone. So `ReplacesClosed` did no harm, and `TrustsCaches` first left a pod waiting. The three variants that disconnect wrongly now run without rule 7. Their stories, and the harms that the model must find, are the same. | Not yet reviewed. |

@@ -123,7 +123,10 @@ impl Planner {
         let takes = if self.errs(Mistake::StopsAtRefusal) { 1 } else { ending.len() };
         steps.extend(ending.iter().take(takes).map(|&it| Step::Disconnect(it.clone())));
         let is_changing = !steps.is_empty();
-        let is_salvaged = ours.iter().any(|it| has_lost_volume(it, attachment));
+        // Rule 7 bars any launcher whose connection has gone, which would mask a wrong disconnection.
+        let masked = [Mistake::ReplacesClosed, Mistake::TrustsCaches, Mistake::EndsWithRequest];
+        let is_salvaged = ours.iter().any(|it| has_lost_volume(it, attachment))
+            && !masked.into_iter().any(|it| self.errs(it));
         for used in &ours {
             steps.extend(match attachment.connections.iter().find(|it| self.serves(it, used)) {
                 Some(connection) if ending.contains(&connection) => None,
@@ -181,7 +184,7 @@ impl Planner {
             return true;
         }
         if connection.is_closed {
-            // It is the only record that its launcher has lost the disks.
+            // It records that its launcher has lost the disks, and outlasts any grant.
             return self.errs(Mistake::ReplacesClosed);
         }
         let pods = || facts.live_pods().filter(|it| facts.launcher_of(it) == Some(launcher));
