@@ -6,14 +6,15 @@ use std::sync::Arc;
 use baton_api as api;
 use baton_plan::salvage::{Filter, Found};
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS, REPLICAS};
-use baton_proto::{NodeId, Party, Reader, Remnant, ReplicaId, VolumeCopy};
+use baton_proto::{NodeId, Party, Reader, Remnant, ReplicaId, ShardId, VolumeCopy, VolumeId};
 use futures_util::future::{join_all, try_join_all};
+use tokio::time::timeout;
 
 use crate::catalog::rows::{Hold, Left, Move, Node, Volume};
 use crate::catalog::{Catalog, Row};
 use crate::failure::{Failure, Result, check_name, known};
 use crate::intent::Intent;
-use crate::members::{Fleet, Links, Targets};
+use crate::members::{Fleet, HUNG_TIMEOUT, Links, Targets};
 use crate::part::part;
 use crate::remnants::Remnants;
 
@@ -204,7 +205,7 @@ impl Copies {
         let mut expected = volume.leaving.clone();
         expected.extend(moving.into_iter().flat_map(|it| it.from).chain(volume.placement.shards));
         let shards: Vec<_> = roster.nodes.values().flat_map(Node::running_shards).collect();
-        let asked: Vec<_> = shards.iter().map(|&it| self.links.copies_on(it, volume.id)).collect();
+        let asked: Vec<_> = shards.iter().map(|&it| self.ask(it, volume.id)).collect();
         let (copies, silent, on_other_disks) = Default::default();
         let mut survey = Survey { volume, copies, silent, on_other_disks };
         for (&shard, answer) in shards.iter().zip(join_all(asked).await) {
@@ -219,6 +220,16 @@ impl Copies {
             survey.copies.extend(answer.into_iter().flatten().map(|copy| (shard, copy)));
         }
         Ok(survey)
+    }
+
+    /// A call that has waited for a target has too little time left to find out that a shard hangs.
+    /// So this takes the shard's own word for it.
+    async fn ask(&self, shard: ShardId, volume: VolumeId) -> Option<Vec<VolumeCopy>> {
+        let copies = self.links.copies_on(shard, volume);
+        match self.fleet.sighting(shard).is_some_and(|it| it.is_hung()) {
+            true => timeout(HUNG_TIMEOUT, copies).await.ok()?,
+            false => copies.await,
+        }
     }
 
     /// A volume that is served has its snapshots itself, and lends them too.

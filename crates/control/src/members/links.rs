@@ -25,7 +25,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
 /// A member that has let that pass is given less for a while, so that a call which asks it several
 /// times still ends.
-const HUNG_TIMEOUT: Duration = Duration::from_millis(250);
+pub const HUNG_TIMEOUT: Duration = Duration::from_millis(250);
 const HUNG_MEMORY: Duration = Duration::from_secs(30);
 const NOTICES_MAX: usize = 16 * 1024;
 

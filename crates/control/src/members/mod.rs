@@ -27,7 +27,7 @@ mod write_offs;
 
 pub use fleet::{Fleet, Sighting};
 pub use latency::{STALL, Waits, percentiles};
-pub use links::Links;
+pub use links::{HUNG_TIMEOUT, Links};
 pub use marks::Marks;
 pub use muster::{Mustered, muster};
 pub use paused_guests::PausedGuests;
