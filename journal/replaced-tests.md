@@ -1661,36 +1661,39 @@ These took a crash of the agent as the way to close a guest's connection, which 
 
 | Test | Review |
 | --- | --- |
-| `a_guest_paused_by_a_crash_of_its_agent_resumes_unharmed` | Not yet reviewed. |
-| `the_status_names_a_guest_that_a_crash_has_paused_and_one_command_resumes_it` | Not yet reviewed. |
-| `a_guest_runs_on_arrival_though_that_agent_has_restarted_and_its_source_hangs` | Not yet reviewed. |
-| The control of the case `resume_fails_after_an_outage` | Not yet reviewed. |
-| `hypervisor.sh`: its first crash, and one of the three under load. A new step before those asserts that a crash alone closes nothing | Not yet reviewed. |
+| `a_guest_paused_by_a_crash_of_its_agent_resumes_unharmed` | Model-reviewed: as strict. |
+| `the_status_names_a_guest_that_a_crash_has_paused_and_one_command_resumes_it` | Model-reviewed: as strict. |
+| `a_guest_runs_on_arrival_though_that_agent_has_restarted_and_its_source_hangs` | Model-reviewed: as strict. |
+| The control of the case `resume_fails_after_an_outage` | Model-reviewed: as strict. |
+| `hypervisor.sh`: its first crash, and one of the three under load. A new step before those asserts that a crash alone closes nothing | Model-reviewed: weaker, and [since tightened](#a-second-reading-of-the-changes-since-a19f3874). |
 
 ## A race with promotions
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `snapshots_hold_through_deletions…` | It rests before it asks what a snapshot holds ([H1220](bugs/H1220-a-test-races-with-promotions.md)). Its cases and bounds are the same. | Not yet reviewed. |
+| `snapshots_hold_through_deletions…` | It rests before it asks what a snapshot holds ([H1220](bugs/H1220-a-test-races-with-promotions.md)). Its cases and bounds are the same. | Model-reviewed: weaker, and [since tightened](#a-second-reading-of-the-changes-since-a19f3874). |
+
 ## Read-only pods, and ended links
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `guest/kubelet.sh`, and W930's two cases | They published a block device read-only beside a writable one, which was [W930](bugs/W930-a-read-only-pod-reads-stale-data.md). The script now asserts a refusal in each order, and still that a read-only device reads and can't be written. The cases pass on a refusal that names the cause, and otherwise judge each read as before. | Not yet reviewed. |
-| `guest/hypervisor.sh`, `kubelet.sh` and `mapping.sh` | They asserted that an ended link's name is free, which was [W1121](bugs/W1121-a-reimage-writes-to-a-plain-file.md). At the same places they now assert that it leads nowhere. | Not yet reviewed. |
+| `guest/kubelet.sh`, and W930's two cases | They published a block device read-only beside a writable one, which was [W930](bugs/W930-a-read-only-pod-reads-stale-data.md). The script now asserts a refusal in each order, and still that a read-only device reads and can't be written. The cases pass on a refusal that names the cause, and otherwise judge each read as before. | Model-reviewed: as strict. |
+| `guest/hypervisor.sh`, `kubelet.sh` and `mapping.sh` | They asserted that an ended link's name is free, which was [W1121](bugs/W1121-a-reimage-writes-to-a-plain-file.md). At the same places they now assert that it leads nowhere. | Model-reviewed: as strict. |
+
 ## A flood of trims
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| The two scenarios of `floods` | They require that the target takes 500 trims while the quiet VM makes 40 requests. Since [K66](bugs/K66-a-host-floods-a-shard.md)'s fix those end too soon for that, so the VM goes on until 500 are taken, for up to 200 requests. The flood and the limit are the same. | Not yet reviewed. |
-| The floods of `trio`, and `a_strangers_questions_never_keep_a_shard_from_reading_its_hosts` | They asked whether all hosts are left unread. They now ask it of the flooding host, or of any. | Not yet reviewed. |
+| The two scenarios of `floods` | They require that the target takes 500 trims while the quiet VM makes 40 requests. Since [K66](bugs/K66-a-host-floods-a-shard.md)'s fix those end too soon for that, so the VM goes on until 500 are taken, for up to 200 requests. The flood and the limit are the same. | Model-reviewed: as strict. |
+| The floods of `trio`, and `a_strangers_questions_never_keep_a_shard_from_reading_its_hosts` | They asked whether all hosts are left unread. They now ask it of the flooding host, or of any. | Model-reviewed: as strict. |
+
 ## Revocations beside a voter that is down
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `the_second_of_a_writes_two_copies_is_not_revoked_unasked` | Its set-up revoked one node with no flag while another was down, which was [H1191](bugs/H1191-a-revocation-counts-on-a-node-that-reboots.md). It now asserts that refusal, and gives the flag. The rest is unchanged. | Not yet reviewed. |
-| `of_two_revocations_at_once_only_one_is_carried_out…` | It expected one of two to be taken beside a node that was down, where both are now refused. It has three nodes that all run, so that either may go but not both, and expects the same answers. | Not yet reviewed. |
-## One full node of three
+| `the_second_of_a_writes_two_copies_is_not_revoked_unasked` | Its set-up revoked one node with no flag while another was down, which was [H1191](bugs/H1191-a-revocation-counts-on-a-node-that-reboots.md). It now asserts that refusal, and gives the flag. The rest is unchanged. | Model-reviewed: as strict. |
+| `of_two_revocations_at_once_only_one_is_carried_out…` | It expected one of two to be taken beside a node that was down, where both are now refused. It has three nodes that all run, so that either may go but not both, and expects the same answers. | Model-reviewed: as strict. |
+
 ## One full node of three, and the price of rows
 
 | Test | What it does now | Review |
@@ -1704,3 +1707,34 @@ These took a crash of the agent as the way to close a guest's connection, which 
 | Test | What it does now | Review |
 | --- | --- | --- |
 | `a_wrong_variant_of_each_rule_is_caught` | Since [W931](bugs/W931-a-vm-migrates-onto-a-salvaged-copy.md)'s fix, rule 7 bars a launcher whose connection has gone. So `ReplacesClosed` did no harm, and `TrustsCaches` first left a pod waiting. The three variants that disconnect wrongly now run without rule 7. Their stories, and the harms that the model must find, are the same. | Not yet reviewed. |
+| `a_full_rack_of_three_leaves_no_room` | It asserted the refusal that was [W940](bugs/W940-one-full-node-bars-every-creation.md). `one_full_rack_of_three_is_done_without_and_two_leave_no_room` asserts that the full shard comes last, that none is used while its rack has another, and the same refusal once a second is full or down. | Model-reviewed: as strict. |
+| `a_replica_that_missed_a_reverts_reservation_goes_by_the_size_in_its_entry` | Its store now has ample memory, since its figures are of blocks, and a size now includes [the price of rows](row-price.md). No assertion has changed. | Model-reviewed: weaker, and [since tightened](#a-second-reading-of-the-changes-since-a19f3874). |
+| `a_node_that_is_down_during_a_sparse_revert_reserves_only_what_that_needs` | It wrote 4 KiB in each MiB, which counted as 64 KiB. It now writes 64 KiB, so that its limits stand. | Model-reviewed: weaker, and [since tightened](#a-second-reading-of-the-changes-since-a19f3874). |
+
+## A second reading of the changes since a19f3874
+
+It found the entries from [Connections that last](#connections-that-last) on as strict, but for those below. These two had no entry:
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| The unit tests in `net/src/poller.rs` | They count disks in place of descriptors, as [the rule for spinning](spinning.md) now does. | Model-reviewed: as strict for the new rule. |
+| The simulator's reading of hosts, in `sim/src/world/mod.rs` | It asks whether a shard reads each host, in place of all hosts at once. | Model-reviewed: as strict. |
+
+### Weaker, and now tightened
+
+Each was seen to pass. None was tried against a planted bug, and nobody else has read the tightening.
+
+| Test | What had changed | Now |
+| --- | --- | --- |
+| `guest/hypervisor.sh` | Three lost connections under load had become one, and `\|\| true` allowed none. | Three rounds kill only the agent, and three more kill the holder too. In each of those the kernel must report a lost connection. It took 162 and 168 s of its 240 s, at a load of 80. |
+| `guest/growth.sh`, `detach.sh` and `mapping.sh` | Their text was the same, but the holder survived their crashes, so no connection was lost. | Each runs a second time, with the holder killed in those crashes and the same demand of the kernel. |
+| `a_node_that_is_down_during_a_sparse_revert…` | It wrote 64 KiB, which left out the rows whose price has changed. | A second test writes 4 KiB. The node must count 9 MiB, and reserve at most 11 MiB. As before, that limit is the volume's whole size; 0.45 MiB was seen. |
+| `a_replica_that_missed_a_reverts_reservation…` | With ample memory a row's price was zero. | It runs with scarce memory too, and asserts exact sizes before and after the revert. |
+| The case `dead_writer_resent_late` | All three tries with a lost connection could pass on EIO, with no read. | A write that gets EIO is made again and must succeed, so a read judges every try. The one run met no EIO. |
+
+### Still weaker
+
+| Test | What it lets through |
+| --- | --- |
+| The simulator's network, in `sim/src/network.rs` | [Urgent messages](urgent-messages.md) pass data from the first instant, behind only the lag, 25 ms and 64 KiB. Real sockets need two inspections, keep up to 50 ms and 256 KiB, and can't pass a switch's queue. So it eases the older scenarios with a `Bottleneck` or an `Uplink` more than the product does. |
+| `snapshots_hold_through_deletions…` | It now also asks what a snapshot holds before it rests. That may exceed what is freed by 64 KiB for each block promoted meanwhile, where the old test allowed nothing. The product does [overstate it](bugs/H1220-a-test-races-with-promotions.md) for that moment. |
