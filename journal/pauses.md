@@ -54,6 +54,8 @@ So once nodes stop holding back, agents do. With silences, three builds ran side
 | Pauses between nodes | 146, 156, 140 | 548, 587, 479 | 2.4, 2.4, 1.9 |
 | **And agents are told** | 138, 147, 131 | 465, 547, 417 | 2.0, 2.3, 1.7 |
 
+With every change of flow together, d5c917a0 had 120 and 394 ms in one run, or 1.6 times the bare log's p99.
+
 ### Our own queue
 
 On a full link, turns let a path's queue grow to twice a volume's wait, and the base rises on that queue. Once votes and heartbeats could pass it, we tried to shorten it too, whenever the socket had lately kept data unsent for 50 ms. One run each:
@@ -92,5 +94,5 @@ It adds no constant. The earlier trial, more patience on a path that a degraded 
   | With no pauses beside an overloaded shard | 7.7 | 10.8 s |
   | That, and no [extra turns for small writes](sharing-a-shard.md) | 8.1 | 11.8 s |
 
-  The last two waits were not traced. The first of them was seed 26, which passes on the final code only because its course has changed again.
+  The last two waits were not traced. The first of them was seed 26, which passes on the final code only because its course has changed again. There none of the 27 seeds passes 9.6 s.
 - [At full size](where-the-time-goes.md#was-credit-the-cause) the gain was not shown.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+Fixed in part: votes no longer wait, but a stall of over 10 s has been seen since.
 
 ## Who found it
 
@@ -19,6 +19,11 @@ Votes, heartbeats and a new target's first entry stood behind 4 MB of data in ea
 ## Fix
 
 [The queue waits in Baton, where urgent messages pass it.](../urgent-messages.md) In ten runs the longest wait was 6.5 to 8.1 s, with a median of 7.3. With no kill the median was 6.2.
+
+## What is left
+
+On d5c917a0, five runs had 6.4, 7.1, 8.8, 9.0 and **12.0 s**. The last was on a busy machine, and was not traced. A write that dies with its target stands in the queue twice, so a queue of over 5 s can pass the limit.
+The case has no mark for that.
 
 ## What it cost
 
