@@ -83,6 +83,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [A fast MAC](fast-sums.md) for stored sums, made once for each block.
 - [Sums of 64 bits](long-sums.md), which the scrub gives to old blocks.
 - [Overlapping commits](overlapping-commits.md): one in flight on each shard, or several.
+- [The main job after the changes of flow](figures-after-0.4.0.md): the peak is worse, and faults cost less CPU.
 - [Pauses are not queues](pauses.md): credit for a path that stands still now and then.
 - [Running ahead](running-ahead.md): a follower's hiccup holds no write back.
 - [Deferred copies](deferred-copies.md): a small write's third copy waits for company. [The first try](third-copies.md) lost.
