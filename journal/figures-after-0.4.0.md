@@ -20,8 +20,18 @@ The machine's host took CPU from it in some rounds: its cores waited for 19, 2 a
 | `peak-faults`: write p99, ms | 3.10, 2.76, 2.85 | 2.82, 3.08, 2.91 | 1.02 |
 | Longest stall, ms | 71, 83, 71 | 68, 69, 68 | 0.96 |
 | IOPS per busy core | 3,458, 3,641, 3,403 | 3,774, 3,589, 3,753 | 1.09 |
+| `peak-bursts`: write p99, ms | 619, 19, 30 | 152, 77, 6.9 | 2.6 |
+| Longest stall, ms | 839, 49, 107 | 296, 336, 40 | 2.8 |
+| IOPS per busy core | 3,152, 4,408, 4,353 | 3,859, 4,206, 4,403 | 0.97 |
+| `noisy`: write p99, ms | 8.5, 13, 2,638 | 6.0, **5,738**, 3.1 | 0.46 |
+| The web VMs' p99, ms | 5.4, 4.2, 3.7 | 4.4, 3.7, 3.0 | 0.89 |
+| Longest stall, ms | 44, 43, 2,996 | 41, **6,046**, 46 | 1.05 |
+| IOPS per busy core | 8,173, 8,057, 8,056 | 7,317, 8,067, 7,012 | **0.91** |
+
+The last two workloads ran later, with waits of 10, 2 and 2 s against 6, 2 and 5. `storm` was not run.
 
 ## What follows
 
 - **The peak is worse.** All three new runs are behind both calm runs of the old build, in p99 and in CPU. That is not traced. [The shorter sleeps](needless-spins-and-sleeps.md) are the first suspect, since they were not timed at the peak.
+- The bursts vary too much to rank. In `noisy` each build had one run with waits of seconds, which spared the web VMs. The new one's was twice as long, and neither was traced.
 - 0.3.0 did not run here. [By the earlier ratios](release-0.4.0-figures.md), IOPS for each core are now 0.96 of its in the drain, 0.95 at the peak, and 1.02 through faults. So only the last loss is won back.
