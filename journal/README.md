@@ -158,6 +158,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Backups](backups.md): chains of plain qcow2 files, written by stock tools.
 - [Sums in backups](backup-sums.md): of what a file's tables hold, in labels that go where the file goes.
 - [True reports](true-reports.md): counts are sets, waits ask the targets, and the page drops what it can't renew.
+- [Admit only listed keys while a revoked controller has the authority's key](listed-keys.md).
 - [The roster](roster.md): membership as one signed register on a majority of the nodes, and serials in certificates.
 - [A beginning that was given up](bugs/W113-a-beginning-given-up.md): upkeep marks a row before it undoes anything.
 - [An unconfirmed expulsion](bugs/W111-an-unconfirmed-expulsion.md): a rebuild may start from a roster that was never confirmed.

@@ -2,21 +2,29 @@
 
 ## Status
 
-Open. No fix has been tried.
+Fixed, in each member that has heard of the revocation from a controller.
+
+## Who found it
+
+The guides admitted it of a thief, and a reviewer saw that the thief may be a revoked controller.
 
 ## How it showed
 
-The guides admitted it of a thief, and a reviewer saw that the thief may be a revoked controller. With [K41](K41-a-revoked-controller-returns-under-another-name.md) and a controller's address, it gives a member a successor of its own making.
-That member trusts it even once the real authority has been replaced. The cluster then shuts the member out, and names it.
+With [K41](K41-a-revoked-controller-returns-under-another-name.md) and a controller's address, it gave a member a successor of its own making. That member trusted it even once the real authority had been replaced.
 
 ## Cause
 
-A member takes any successor that its present authority has signed.
+A member took any successor that its present authority had signed, from whoever answered at a controller's address with a controller's certificate.
 
-As a partial fix, members could pin the keys of the controllers that they have been told of, and take a successor only from those.
-It was left out of 0.3.0. It needs a new record in each member, and a safe way to change it. A member that was away while the controllers were replaced would refuse the real successor.
-And one that has missed the revocation would still have the revoked controller pinned.
+## Fix
+
+Only a gateway gives a member certificates or a roster, and [a gateway must have a listed key](../listed-keys.md).
+A member that has missed the revocation still lists the revoked controller. Nothing in it can tell that one from a sound controller.
+
+## What it cost
+
+As K41. A member that knows none of today's controllers asks the nodes, and otherwise needs new credentials.
 
 ## Tests
 
-`the_authoritys_key_alone_plants_no_successor_in_a_member` shows that a member's credentials take it. It sends nothing over a connection.
+`a_revoked_controller_at_a_controllers_address_plants_no_authority`, `members_that_have_outlived_their_controllers_get_back_in` and `new_credentials_let_members_meet_a_controller_that_nobody_lists`.

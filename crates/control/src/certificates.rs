@@ -12,6 +12,7 @@ use crate::catalog::{Catalog, Row};
 use crate::failure::{Failure, Result, check_name};
 use crate::intent::{Intent, cluster_revision};
 use crate::keys::Keys;
+use crate::keys::holdings::note_key_holder;
 use crate::members::{Fleet, Links, Registrar, Versions};
 use crate::nodes::drives::Drives;
 use crate::nodes::losses::Losses;
@@ -192,6 +193,14 @@ impl Certificates {
                 }
             }
             transaction.put(&Node { has_lost_disk: baton_proto::Since(true), ..node });
+        }
+        if !is_repeat && role == Role::Control {
+            let unlisted = self.keys.issuer.with_other_keys();
+            if !unlisted.is_empty() && !revocation.accept_data_loss {
+                return Err(Failure::RevokesUnlisted(list(&unlisted)));
+            }
+            let trust = self.keys.signer.read(&mut transaction).await?.trust;
+            note_key_holder(&self.catalog, &mut transaction, &member, &trust).await?;
         }
         transaction.put(&member);
         self.registrar.commit(transaction).await?;

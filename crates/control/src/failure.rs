@@ -279,6 +279,16 @@ pub enum Failure {
     )]
     OtherKey(Identity),
     #[error(
+        "{0} is new here, or has a new key, while a revoked controller has the authority's key: have it \
+         join with `baton invite` if it is yours"
+    )]
+    Unlisted(Identity),
+    #[error(
+        "revoking a controller shuts out every key that has not joined, as those of {0}: first \
+         `baton invite --again` each of them, or give --accept-data-loss if they are an intruder's"
+    )]
+    RevokesUnlisted(String),
+    #[error(
         "{0} has connected with another key than it last joined with: start the machine that \
          joined, or `baton invite --again` the one that runs"
     )]
@@ -510,7 +520,7 @@ impl Failure {
             | NotIn(..) | RevokesStranger(_) | NeverInvited(_) => Code::NotFound,
             Exists(..) | HasJoined(_) => Code::Exists,
             LoneController | Uncertified(_) | OtherKey(_) | EarlierKey(_) | Replacing(_)
-            | Unreplaced(_) => Code::Conflict,
+            | Unreplaced(_) | Unlisted(_) | RevokesUnlisted(_) => Code::Conflict,
             NoAuthority(_) | Pki(_) | AbsentNodes(_) | StuckNodes(_) | UnreadableNodes(_) => {
                 Code::Unavailable
             }

@@ -146,10 +146,11 @@ impl Dials {
         }
     }
 
-    pub fn ticket(&mut self, goal: Goal, credentials: &Credentials) -> &Ticket {
-        let dial = self.dials.get_mut(&goal).expect("only a goal is dialled");
+    /// Only a goal that has been added has one.
+    pub fn ticket(&mut self, goal: Goal, credentials: &Credentials) -> Option<&Ticket> {
+        let dial = self.dials.get_mut(&goal)?;
         dial.ticket.take_if(|ticket| ticket.is_outdated(credentials));
-        dial.ticket.get_or_insert_with(|| Ticket::blank(credentials))
+        Some(dial.ticket.get_or_insert_with(|| Ticket::blank(credentials)))
     }
 
     /// The goals to dial now. Each then waits, as for an unknown address, unless it is

@@ -16,7 +16,7 @@ use std::{fs, mem, thread};
 
 use baton_proto::admin::{CatalogMark, Listing, NodeMode};
 use baton_proto::admin::{CommandError, Done, Revocation, SignedRevocations};
-use baton_proto::roster::{Roster, RosterCommand, SignedRoster};
+use baton_proto::roster::{Certified, Header, Roster, RosterCommand, SignedRoster};
 use baton_proto::{NodeId, ShardId, UnknownVersion, Version, checksum};
 use baton_proto::{Salvaged, VolumeId};
 use serde::{Deserialize, Serialize};
@@ -64,6 +64,10 @@ struct Contents {
     /// In the file it follows the rest, unless it is empty, as it is in version 18.
     #[serde(skip)]
     rosters: Rosters,
+    /// This member's certificate when a gateway last told it of a revoked controller that has the
+    /// authority's key. It follows the rosters, where earlier releases overlook it.
+    #[serde(skip)]
+    briefed_as: Option<Certified>,
     /// The register has every roster that this node has ever saved, or a later one.
     #[serde(skip)]
     is_roster_sure: bool,
@@ -78,6 +82,9 @@ struct Contents {
     /// What shards have told a host of the nodes, where that is not as a controller listed it.
     #[serde(skip)]
     rumours: BTreeMap<NodeId, Listing>,
+    /// Rises each time that a node's uplink wants its shards to ask their peers for a roster.
+    #[serde(skip)]
+    rosters_wanted: u64,
     /// Rises with each change.
     #[serde(skip)]
     revision: u64,
@@ -235,13 +242,57 @@ impl Directory {
 
     pub(crate) fn keep_roster(&self, signed: SignedRoster) {
         let mut contents = self.contents();
-        let register = &mut contents.rosters.register;
-        let is_news = register.held.as_ref() != Some(&signed);
-        if register.accept(signed) {
-            contents.unsaved |= is_news;
+        let is_news = contents.rosters.register.held.as_ref() != Some(&signed);
+        if contents.rosters.accept(signed) {
+            if is_news {
+                contents.note_change();
+            }
             contents.note_roster_is_sure();
         }
         self.save_soon(contents);
+    }
+
+    /// The whole roster that a controller has last given, if it `is_wanted`.
+    pub(crate) fn roster_if(&self, is_wanted: impl Fn(&Roster) -> bool) -> Option<SignedRoster> {
+        self.contents().rosters.register.held.as_ref().filter(|it| is_wanted(&it.roster)).cloned()
+    }
+
+    pub(crate) fn roster_header(&self) -> Option<Header> {
+        Some(self.contents().rosters.register.held.as_ref()?.roster.header.clone())
+    }
+
+    pub(crate) fn hearsay(&self) -> Roster {
+        self.contents().rosters.hearsay.clone()
+    }
+
+    pub(crate) fn set_hearsay(&self, hearsay: Roster) {
+        let mut contents = self.contents();
+        contents.revision += u64::from(contents.rosters.hearsay != hearsay);
+        contents.rosters.hearsay = hearsay;
+    }
+
+    pub(crate) fn want_roster(&self) {
+        let mut contents = self.contents();
+        contents.rosters_wanted += 1;
+        contents.revision += 1;
+    }
+
+    pub(crate) fn rosters_wanted(&self) -> u64 {
+        self.contents().rosters_wanted
+    }
+
+    pub(crate) fn note_briefed_as(&self, own: Certified) {
+        let mut contents = self.contents();
+        let shut_outs = contents.rosters.shut_outs();
+        let own = shut_outs.and_then(|it| it.roster.key_holders().next()).map(|_| own);
+        if mem::replace(&mut contents.briefed_as, own) != own {
+            contents.note_change();
+        }
+        self.save_soon(contents);
+    }
+
+    pub(crate) fn was_briefed_as_another(&self, own: Certified) -> bool {
+        self.contents().briefed_as.is_some_and(|it| it != own)
     }
 
     /// It waits for the disk.
@@ -258,7 +309,7 @@ impl Directory {
                 Done::Register(rosters.register.clone().into())
             }
             RosterCommand::Save { whole, shut_outs, .. } => {
-                let is_accepted = rosters.register.accept(*whole);
+                let is_accepted = rosters.accept(*whole);
                 has_changed = is_accepted && rosters.keep_shut_outs(*shut_outs);
                 Done::Saved(is_accepted)
             }
@@ -375,6 +426,9 @@ impl Contents {
         if !self.rosters.is_empty() {
             bytes = postcard::to_extend(&self.rosters, bytes).expect("it is plain data");
         }
+        if let Some(own) = &self.briefed_as {
+            bytes = postcard::to_extend(own, bytes).expect("it is plain data");
+        }
         bytes.extend(checksum(&bytes).to_le_bytes());
         bytes
     }
@@ -385,7 +439,8 @@ impl Contents {
         let (mut contents, rest) =
             postcard::take_from_bytes::<Self>(body).map_err(io::Error::other)?;
         if !rest.is_empty() {
-            contents.rosters = postcard::from_bytes(rest).map_err(io::Error::other)?;
+            let (rosters, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+            (contents.rosters, contents.briefed_as) = (rosters, postcard::from_bytes(rest).ok());
         }
         Ok(contents)
     }

@@ -48,6 +48,11 @@ pub(crate) enum Refusal {
     ReplacedKey,
     #[error("the node has been expelled: it can only join again, with empty disks")]
     Expelled,
+    #[error(
+        "a controller has been revoked, so only the roster's keys are admitted until the authority is \
+         replaced: a new key needs `baton invite`"
+    )]
+    Unlisted,
 }
 
 impl Greeting {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{Listing, NodeMode};
 use crate::planted::Bug;
-use crate::{DiskId, Identity, NodeId, Serial};
+use crate::{DiskId, Identity, NodeId, Role, Serial};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roster {
@@ -110,6 +110,11 @@ impl Enrolment {
         !self.keys.is_empty() || self.next.is_some()
     }
 
+    /// Of a revoked controller. Its keys count as replaced once its authority has been retired.
+    pub fn may_hold_authority(&self) -> bool {
+        self.has_key() || self.replaced.is_empty()
+    }
+
     /// A higher serial is never refused, so no stale roster bars a machine that has joined since.
     pub fn refuses(&self, Certified { key, serial }: Certified) -> bool {
         let is_replaced = self.serial == Serial(0) && self.replaced.contains(&key);
@@ -189,6 +194,21 @@ impl Roster {
 
     pub fn revoked(&self) -> impl Iterator<Item = &Identity> {
         self.members.iter().filter(|(_, it)| it.state == MemberState::Revoked).map(|(it, _)| it)
+    }
+
+    /// The revoked controllers that may have the key of an authority which is still accepted.
+    pub fn key_holders(&self) -> impl Iterator<Item = &Identity> {
+        let holds_key = |it: &&Identity| self.members[*it].enrolment.may_hold_authority();
+        self.revoked().filter(|it| it.role == Role::Control).filter(holds_key)
+    }
+
+    /// Whether this shows that one of `other`'s [key holders](Self::key_holders) is none: its authority
+    /// has been retired since, or a rebuild has dropped a revocation that was never confirmed.
+    pub fn clears(&self, other: &Self, holder: &Identity) -> bool {
+        match self.members.get(holder).filter(|it| it.state == MemberState::Revoked) {
+            Some(it) => self.header.era >= other.header.era && !it.enrolment.may_hold_authority(),
+            None => self.header.era > other.header.era,
+        }
     }
 
     /// The entries that refuse some certificate. They are all that hosts need, and seldom change.

@@ -82,6 +82,8 @@ impl Version {
     pub const LAST_VM_LABELS: Self = Self(22);
     /// An attachment remembers the slots of the disks that have left it.
     pub const USED_SLOTS: Self = Self(22);
+    /// A member can be told that the roster does not list its key.
+    pub const UNLISTED_KEYS: Self = Self(22);
 }
 
 thread_local! {

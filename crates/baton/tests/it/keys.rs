@@ -229,7 +229,6 @@ fn an_authority_that_was_planted_in_a_member_is_removed_or_reported() {
 
 #[test]
 fn a_revoked_controller_does_not_get_back_in_under_another_name() {
-    baton_known_bug::known_bug!("K41" fails with "it is a member again");
     let cluster = TestCluster::start();
     // Every controller has this key.
     let its_key = Authority::load(credentials(&cluster, "c1")).unwrap();
@@ -238,19 +237,6 @@ fn a_revoked_controller_does_not_get_back_in_under_another_name() {
     let has_joined = || cluster.api.get("hosts/h9").status == 200;
     wait_until("it was judged", || has_joined() || warnings(&cluster).contains("h9 is new here"));
     assert!(!has_joined(), "it is a member again");
-}
-
-#[test]
-fn the_authoritys_key_alone_plants_no_successor_in_a_member() {
-    baton_known_bug::known_bug!("K42" fails with "it trusts the planted authority");
-    let (folder, leaked) = (tempfile::tempdir().unwrap(), Authority::generate().unwrap());
-    leaked.issue(&Identity::new(Role::Host, "h1"), folder.path()).unwrap();
-    let (member, forged) = (Credentials::load(folder.path()).unwrap(), leaked.successor().unwrap());
-    let key = &member.certificate().key;
-    let chain = forged.sign(member.identity(), key, Default::default(), &[], unix_s() + 3600);
-    let trusted = [&forged, &leaked].map(|it| it.trust().pem().to_owned()).concat();
-    let planted = baton_proto::admin::Certificates { chain: chain.unwrap(), trusted };
-    assert!(member.renew(&planted).is_err(), "it trusts the planted authority");
 }
 
 #[test]

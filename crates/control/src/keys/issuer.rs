@@ -17,7 +17,7 @@ use baton_proto::{Identity, Role};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 
-use super::holdings::forget_keys;
+use super::holdings::{forget_keys, note_key_holder};
 use super::problems::problems;
 use super::signer::Signer;
 use crate::catalog::rows::{Enrolled, Holding, Host, Node, member_key};
@@ -188,10 +188,31 @@ impl Issuer {
             let behind = self.survey(trust, revoked).await?;
             *surveyed = Some((Instant::now(), trust.version()));
             may_retire = is_replacing && behind.is_empty();
+            // Members admit unlisted keys again once these are forgotten, so none may accept their authority.
+            let is_lagging = |it: &Holding| {
+                it.authority >= trust.oldest() && it.trust_version < 2 * u64::from(trust.oldest())
+            };
+            let is_retired = !self
+                .holdings
+                .lock()
+                .values()
+                .any(|it| is_lagging(it) && !revoked.contains(&it.member));
             for member in revoked.iter().filter(|it| it.role == Role::Control) {
                 let authority = self.holdings.lock().get(member).map(|it| it.authority);
-                if authority.is_some_and(|it| it < trust.oldest()) {
-                    forget_keys(&self.catalog, member).await?;
+                match authority {
+                    Some(it) if it < trust.oldest() && is_retired => {
+                        forget_keys(&self.catalog, member).await?;
+                    }
+                    // The members are about to hear of the retirement, so the next round looks again.
+                    Some(it) if it + 1 == trust.oldest() => *surveyed = None,
+                    Some(_) => {}
+                    None => {
+                        let mut transaction = self.catalog.transaction();
+                        note_key_holder(&self.catalog, &mut transaction, member, trust).await?;
+                        if transaction.has_writes() {
+                            transaction.commit().await?;
+                        }
+                    }
                 }
             }
         }
@@ -282,6 +303,13 @@ impl Issuer {
         })
     }
 
+    /// The members whose gateway this is, and whose key is not the one that they joined with.
+    pub fn with_other_keys(&self) -> Vec<String> {
+        let is_other = |it: &Heard| matches!(it.verdict, Some(Err(Failure::OtherKey(_))));
+        let found = self.connected(|heard| is_other(heard).then_some(()));
+        found.into_iter().map(|(member, ())| member.to_string()).collect()
+    }
+
     pub fn problems(&self, roster: &Roster) -> Vec<api::Problem> {
         let (revoked, enrolments) = (&roster.former_members(), &roster.enrolments);
         let impostors = self.connected(|heard| match &heard.verdict {
@@ -292,7 +320,11 @@ impl Issuer {
             }
             _ => None,
         });
-        let failures = impostors.into_iter().map(|(_, failure)| failure);
+        let unlisted = self.links.unlisted().into_iter();
+        let failures = impostors
+            .into_iter()
+            .map(|(_, failure)| failure)
+            .chain(unlisted.map(Failure::Unlisted));
         let failures = self.failure.lock().clone().into_iter().chain(failures);
         problems(&self.signer.trust(), self.holdings.lock().values(), revoked, failures, unix_s())
     }

@@ -87,6 +87,7 @@ pub fn problems<'a>(
     for failure in failures.take(NAMED_MAX) {
         let advice = match failure {
             Failure::EarlierKey(_) => "It counts as before until then.",
+            Failure::Unlisted(_) => "It is refused until then, or until the authority is replaced.",
             Failure::Unconfirmed => "The old authority is accepted until then.",
             _ => "Its certificate is not renewed until then.",
         };

@@ -31,7 +31,7 @@ const NOTICES_MAX: usize = 16 * 1024;
 
 /// A change to whom the endpoint has connections with.
 enum Order {
-    Enforce(Roster),
+    Enforce { shut_outs: Roster, members: Roster, is_current: bool },
     DialPeers(BTreeSet<SocketAddr>),
     Open,
 }
@@ -45,6 +45,8 @@ pub struct Links {
     hung: Mutex<HashMap<Party, Instant>>,
     /// This controller's own is among them.
     keys: Mutex<HashMap<Identity, BTreeSet<u128>>>,
+    /// A copy of the endpoint's.
+    unlisted: Mutex<Vec<Identity>>,
 }
 
 impl Links {
@@ -77,6 +79,7 @@ impl Links {
             switchboard: Mutex::new(Switchboard::new(rand::random())),
             orders: Mutex::default(),
             hung: Mutex::default(),
+            unlisted: Mutex::default(),
             keys: Mutex::new([(credentials.identity().clone(), [own_key].into())].into()),
         }))
     }
@@ -121,6 +124,11 @@ impl Links {
             }
         });
         links
+    }
+
+    /// Some of those that have lately been refused for a key that the roster does not list.
+    pub fn unlisted(&self) -> Vec<Identity> {
+        self.unlisted.lock().clone()
     }
 
     pub fn credentials(&self) -> &Credentials {
@@ -193,8 +201,8 @@ impl Links {
         self.wake();
     }
 
-    pub fn enforce(&self, shut_outs: Roster) {
-        self.order(Order::Enforce(shut_outs));
+    pub fn enforce(&self, shut_outs: Roster, members: Roster, is_current: bool) {
+        self.order(Order::Enforce { shut_outs, members, is_current });
     }
 
     /// The keys with which that name has connected to this process.
@@ -384,6 +392,7 @@ impl Driver {
             return Vec::new();
         }
         self.endpoint.receive(now);
+        *self.links.unlisted.lock() = self.endpoint.unlisted().cloned().collect();
 
         let mut board = self.links.switchboard.lock();
         while let Some(event) = self.endpoint.poll_event() {
@@ -419,7 +428,9 @@ impl Driver {
     fn obey(&mut self, order: Order) {
         match order {
             Order::Open => self.is_open = true,
-            Order::Enforce(shut_outs) => self.endpoint.enforce(shut_outs),
+            Order::Enforce { shut_outs, members, is_current } => {
+                self.endpoint.enforce(shut_outs, members, is_current);
+            }
             Order::DialPeers(peers) => {
                 self.peers.difference(&peers).for_each(|&it| self.endpoint.forget_controller(it));
                 peers.iter().for_each(|&it| self.endpoint.dial_controller(it));

@@ -6,6 +6,7 @@
 //!  calls ─▶ targets        peers: finds the other controllers
 //! ```
 
+mod allowlist;
 pub mod enrolments;
 mod fleet;
 mod latency;

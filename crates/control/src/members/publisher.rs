@@ -229,7 +229,12 @@ impl Edition {
             (&it.shut_outs.roster, &it.shut_outs.chain)
                 != (&self.shut_outs.roster, &self.shut_outs.chain)
         });
+        let lists_keys = self.whole.roster.key_holders().next().is_some();
+        let is_other = since.is_none_or(|it| it.whole.roster.members != self.whole.roster.members);
         for &machine in machines {
+            if lists_keys && is_other && matches!(machine, Machine::Host(_)) {
+                links.tell_machine(machine, AdminMessage::Roster(self.whole.clone()));
+            }
             if is_news {
                 links.tell_machine(machine, AdminMessage::ShutOuts(self.shut_outs.clone()));
                 links.tell_machine(machine, AdminMessage::Welcomed);

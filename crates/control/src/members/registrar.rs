@@ -8,11 +8,12 @@ use baton_api::NodeMode;
 use baton_net::Fingerprint;
 use baton_proto::admin::AdminMessage;
 use baton_proto::gateway::Gossip;
-use baton_proto::roster::Enrolment;
+use baton_proto::roster::{self, Enrolment};
 use baton_proto::{HostId, Identity, NodeId, Party, Role};
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{sleep, timeout};
 
+use super::allowlist::Allowlist;
 use super::enrolments;
 use super::publisher::Publisher;
 use super::roster::{PAUSE, SAVING_TIME};
@@ -29,6 +30,7 @@ pub struct Registrar {
     links: Arc<Links>,
     fleet: Arc<Fleet>,
     publisher: Publisher,
+    allowlist: Allowlist,
     /// When the last reading of the whole roster began. It is locked during a reading.
     read_at: Mutex<Option<Instant>>,
     changed: Notify,
@@ -41,7 +43,19 @@ impl Registrar {
     pub fn new(catalog: Catalog, links: Arc<Links>, fleet: Arc<Fleet>) -> Self {
         let publisher = Publisher::new(catalog.clone(), links.clone());
         let (read_at, changed, to_publish, confirmed_up_to) = Default::default();
-        Self { catalog, links, fleet, publisher, read_at, changed, to_publish, confirmed_up_to }
+        let allowlist = Allowlist::open(links.credentials().folder());
+        links.enforce(Default::default(), allowlist.update(Default::default(), false), false);
+        Self {
+            catalog,
+            links,
+            fleet,
+            publisher,
+            allowlist,
+            read_at,
+            changed,
+            to_publish,
+            confirmed_up_to,
+        }
     }
 
     /// Returns once `me` has been revoked.
@@ -214,7 +228,10 @@ impl Registrar {
     }
 
     /// The catalog has been found to be current, perhaps after a rebuild.
-    pub fn welcome_all(&self) {
+    pub async fn welcome_all(&self) {
+        let reading = self.read_at.lock().await;
+        self.enforce(&self.fleet.roster());
+        drop(reading);
         self.publisher.start_afresh();
         self.to_publish.notify_one();
         self.fleet.start_afresh();
@@ -240,12 +257,19 @@ impl Registrar {
 
     fn adopt(&self, roster: Roster) {
         let old = self.fleet.roster();
-        self.links.enforce(roster.shut_outs());
+        self.enforce(&roster);
         let news = roster.news_since(&old);
         self.fleet.set_roster(Arc::new(roster), || {
             self.links.machines().into_iter().for_each(|machine| self.tell(machine, &news));
         });
         self.to_publish.notify_one();
+    }
+
+    fn enforce(&self, roster: &Roster) {
+        let members = roster::Roster { members: roster.entries(), ..Default::default() };
+        let is_current = self.catalog.is_open();
+        let members = self.allowlist.update(members, is_current);
+        self.links.enforce(roster.shut_outs(), members, is_current);
     }
 
     fn tell(&self, machine: Machine, news: &[AdminMessage]) {

@@ -183,7 +183,7 @@ impl Continuity {
             self.guarded.begin_run(transaction).await?;
             self.may_be_restored.store(false, Relaxed);
             tracing::info!(era, "the catalog is current");
-            registrar.welcome_all();
+            registrar.welcome_all().await;
         }
         self.give_marks(heard);
         Ok(())

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Rosters {
-    /// Only a node is given the whole.
+    /// A host is given the whole only while a revoked controller has the authority's key.
     pub register: Register,
     /// From a gateway, and signed so that it can be shown to others.
     shut_outs: Option<SignedRoster>,
@@ -16,11 +16,23 @@ pub(super) struct Rosters {
     /// The controllers that peers have shown to be shut out.
     #[serde(skip)]
     accused: Roster,
+    /// The members that nodes have shown since a controller last gave a roster.
+    #[serde(skip)]
+    pub hearsay: Roster,
 }
 
 impl Rosters {
     pub fn is_empty(&self) -> bool {
         self.shut_outs.is_none() && self.register == Register::default()
+    }
+
+    /// Returns false if it is from a catalog that is out of date.
+    pub fn accept(&mut self, signed: SignedRoster) -> bool {
+        let is_accepted = self.register.accept(signed);
+        if is_accepted {
+            self.hearsay = Roster::default();
+        }
+        is_accepted
     }
 
     pub fn shut_outs(&self) -> Option<&SignedRoster> {
@@ -69,6 +81,6 @@ impl Rosters {
     }
 
     pub fn forget_proven(&mut self) {
-        (self.proven, self.accused) = Default::default();
+        (self.proven, self.accused, self.hearsay) = Default::default();
     }
 }

@@ -17,7 +17,7 @@ use crate::connection::Connection;
 use crate::dial::{Connect, Goal};
 use crate::fault::Fault;
 use crate::greeting::{Greeting, Hello, Refusal};
-use crate::tls::Tls;
+use crate::tls::{Ticket, Tls};
 use crate::{Directory, NEVER, socket};
 
 /// A step of a handshake takes as long as dozens of requests, so a storm of them is spread out.
@@ -87,13 +87,21 @@ impl Endpoint {
     pub(super) fn redial(&mut self, shard: ShardId) {
         let goal = Goal::Shard(shard);
         self.dials.hasten(goal);
-        if self.dials.connection(goal).is_some_and(|token| self.lines[&token].party().is_some())
-            && let Some(address) = self.directory.as_ref().and_then(|known| known.address(shard))
+        if self.dials.connection(goal).is_some_and(|token| self.lines[&token].party().is_some()) {
+            self.dial_once(shard);
+        }
+    }
+
+    /// Opens a line that is not dialled again if it fails. Returns whether it has.
+    pub(super) fn dial_once(&mut self, shard: ShardId) -> bool {
+        if let Some(address) = self.directory.as_ref().and_then(|known| known.address(shard))
             && let Ok((token, stream)) =
                 socket::connect(self.place.address, address).and_then(|new| self.register(new))
         {
-            self.open(token, stream, address, Some(goal));
+            self.open(token, stream, address, Some(Goal::Shard(shard)));
+            return true;
         }
+        false
     }
 
     fn handle_connect(&mut self, token: Token, goal: Goal, connect: Connect) {
@@ -140,7 +148,10 @@ impl Endpoint {
 
     fn open(&mut self, token: Token, stream: TcpStream, address: SocketAddr, goal: Option<Goal>) {
         let tls = match goal {
-            Some(goal) => Tls::dialler(self.dials.ticket(goal, &self.credentials), goal.role()),
+            Some(goal) => match self.dials.ticket(goal, &self.credentials) {
+                Some(ticket) => Tls::dialler(ticket, goal.role()),
+                None => Tls::dialler(&Ticket::blank(&self.credentials), goal.role()),
+            },
             None => Tls::acceptor(&self.credentials),
         };
         let is_node = |known: &Directory| known.has_node_at(address.ip());
@@ -157,6 +168,7 @@ impl Endpoint {
             pruned_to: 0,
             briefing: Default::default(),
             directory_asked_at: None,
+            roster_shown_at: None,
             to_read: false,
             to_write: false,
         });
@@ -185,6 +197,7 @@ impl Endpoint {
                 // A late answer to a redial shows that the peer was slow, and not the old line.
                 if matches!(goal, Goal::Shard(_))
                     && self.dials.connection(goal) != Some(token)
+                    && !self.allowlist.has_dialled(goal)
                     && self.now - self.lines[&token].since > REDIAL_TIME
                 {
                     return Err(Fault::Replaced);
@@ -223,7 +236,7 @@ impl Endpoint {
     }
 
     fn judge(&self, token: Token, party: Party, hello: &Hello) -> Result<(), Refusal> {
-        if let Some(refusal) = self.revocations.bar(self.me, &self.lines[&token]) {
+        if let Some(refusal) = self.bar(&self.lines[&token]) {
             return Err(refusal);
         }
         let theirs = self.scratch.version.expect("a hello is in a version");
@@ -279,6 +292,7 @@ impl Endpoint {
         self.events.push_back(Event::Link(party, Link::Up));
         self.show_shut_outs(party);
         self.show_revocations(party);
+        self.exchange_rosters(party);
         self.show_certificates(party);
         self.show_build(party);
     }
@@ -309,11 +323,20 @@ impl Endpoint {
                 self.gateways.handle_failure(address);
             }
         }
+        line.goal.into_iter().for_each(|goal| self.allowlist.end_dial(goal));
+        if let (Fault::Refusing(Refusal::Unlisted), Some(member)) = (fault, line.identity()) {
+            self.note_unlisted(member.clone());
+        }
     }
 
     /// Tells the other end why it isn't admitted, for the sake of its log. If that fails, so be it.
     fn explain(&mut self, line: &mut Line, fault: &Fault) {
         let refusal = match fault {
+            Fault::Refusing(Refusal::Unlisted)
+                if self.version.spoken() < Version::UNLISTED_KEYS =>
+            {
+                Some(Refusal::ReplacedKey)
+            }
             Fault::Refusing(refusal) => Some(*refusal),
             Fault::Version(_) => Some(Refusal::Version),
             Fault::Tls(_) => None,

@@ -76,8 +76,7 @@ impl Revocations {
         self.shut_out.get(&member).is_some_and(|entry| entry.state == MemberState::Revoked)
     }
 
-    /// Why the other end of this line is shut out, if it is.
-    pub fn bar(&self, me: Party, line: &Line) -> Option<Refusal> {
+    fn bar(&self, me: Party, line: &Line) -> Option<Refusal> {
         let Entry { state, enrolment, .. } = self.shut_out.get(&line.identity()?.party(0))?;
         let certified = line.certified?;
         // An expelled node that has joined again must first show a controller that it is empty.
@@ -127,9 +126,17 @@ impl Endpoint {
     }
 
     /// On a controller: closes the connections that these shut out, and refuses them from now on.
-    pub fn enforce(&mut self, shut_outs: Roster) {
+    /// Unless the `members` are those of a catalog that `is_current`, nodes may show it others.
+    pub fn enforce(&mut self, shut_outs: Roster, members: Roster, is_current: bool) {
         self.revocations.own = shut_outs;
+        self.allowlist.set_own(members, is_current);
         self.review_shut_out();
+    }
+
+    /// Why the other end of this line is shut out, if it is.
+    pub(super) fn bar(&self, line: &Line) -> Option<Refusal> {
+        let is_unlisted = || self.allowlist.refuses(line).then_some(Refusal::Unlisted);
+        self.revocations.bar(self.me, line).or_else(is_unlisted)
     }
 
     /// Puts the serial of a host's certificate in its `Open`, for the volume's log to check.
@@ -151,20 +158,23 @@ impl Endpoint {
 
     pub(super) fn hear_shut_outs(&mut self, from: Party, signed: SignedRoster) {
         let Some(directory) = &self.directory else { return };
-        let is_genuine = || self.credentials.trust().vouches_for(&signed);
+        let is_genuine = || self.is_signed_soundly(&signed, !self.is_informed());
         if self.is_gateway(from) {
             directory.keep_shut_outs(signed);
-        } else if !matches!(from, Party::Shard(_))
-            || !directory.note_shown(&signed.roster, is_genuine)
-        {
-            return;
+            directory.note_briefed_as(self.credentials.certificate().certified());
+            self.review_shut_out();
+        } else if let Party::Shard(_) = from {
+            if directory.note_shown(&signed.roster, is_genuine) {
+                self.review_shut_out();
+            }
+            self.follow_shut_outs(from, &signed.roster);
         }
-        self.review_shut_out();
     }
 
     /// An authority has been retired, on the word of a controller that also tells of all revocations.
     pub(super) fn forget_proofs(&mut self) {
         self.directory.iter().for_each(Directory::forget_proven);
+        self.allowlist.forget_hearsay();
         self.review_shut_out();
     }
 
@@ -220,10 +230,10 @@ impl Endpoint {
         let mut roster = self.directory.as_ref().map_or_else(own, Directory::enforced);
         self.add_revocations(&mut roster);
         let shut_out = roster.members.into_iter().map(|(it, entry)| (it.party(0), entry)).collect();
-        if shut_out != self.revocations.shut_out {
+        if self.review_allowlist() | (shut_out != self.revocations.shut_out) {
             self.revocations.shut_out = shut_out;
-            let (lines, bar) = (self.lines.iter(), |line| self.revocations.bar(self.me, line));
-            let refused = lines.filter_map(|(&token, line)| Some((token, bar(line)?)));
+            let lines = self.lines.iter();
+            let refused = lines.filter_map(|(&token, line)| Some((token, self.bar(line)?)));
             for (token, refusal) in refused.collect::<Vec<_>>() {
                 self.close(token, Fault::Refusing(refusal));
             }

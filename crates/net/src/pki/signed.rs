@@ -8,7 +8,7 @@ use rcgen::PublicKeyData;
 use ring::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
 use serde::Serialize;
 
-use super::{Credentials, Trust};
+use super::{Certificate, Credentials, Trust};
 
 /// Nothing that the same key signs in TLS begins like these.
 const ROSTER: &[u8] = b"Baton roster\0";
@@ -34,7 +34,11 @@ impl Credentials {
 
 impl Trust {
     pub fn vouches_for(&self, signed: &SignedRoster) -> bool {
-        self.is_signed(&signed_text(ROSTER, &signed.roster), &signed.chain, &signed.signature)
+        self.signer_of(signed).is_some()
+    }
+
+    pub(crate) fn signer_of(&self, signed: &SignedRoster) -> Option<Certificate> {
+        self.signer(&signed_text(ROSTER, &signed.roster), &signed.chain, &signed.signature)
     }
 
     pub fn vouches_for_deposit(&self, signed: &SignedDeposit) -> bool {
@@ -46,7 +50,12 @@ impl Trust {
     }
 
     fn is_signed(&self, text: &[u8], chain: &str, signature: &[u8]) -> bool {
-        self.verify(chain).is_ok_and(|signer| {
+        self.signer(text, chain, signature).is_some()
+    }
+
+    /// The controller that has signed the text, if one has.
+    fn signer(&self, text: &[u8], chain: &str, signature: &[u8]) -> Option<Certificate> {
+        self.verify(chain).ok().filter(|signer| {
             let key = UnparsedPublicKey::new(&ECDSA_P256_SHA256_ASN1, signer.key.der_bytes());
             signer.identity.role == Role::Control && key.verify(text, signature).is_ok()
         })
