@@ -25,6 +25,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Failover](failover.md): one new target with no coordinator, and Raft without its clock.
 - [Health](health.md): one judgement for a node that is lossy, distant, starved or slow.
 - [Elections on backlogged drives](patient-elections.md): no new epoch while this one's votes are queued.
+- [One chooser of targets](chooser.md): every handover and election ranks the replicas alike.
 - [Urgent messages](urgent-messages.md): votes and changes of owner pass the data on a full link.
 - [Silence](silence.md): a calm cluster gives up on a mute peer sooner.
 - [Unanswered relays](unanswered-relays.md): it gives up sooner still if a request is waiting.

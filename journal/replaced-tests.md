@@ -1739,3 +1739,13 @@ Each was seen to pass. None was tried against a planted bug, and nobody else has
 | --- | --- |
 | The simulator's network, in `sim/src/network.rs` | [Urgent messages](urgent-messages.md) pass data from the first instant, behind only the lag, 25 ms and 64 KiB. Real sockets need two inspections, keep up to 50 ms and 256 KiB, and can't pass a switch's queue. So it eases the older scenarios with a `Bottleneck` or an `Uplink` more than the product does. |
 | `snapshots_hold_through_deletions…` | It now also asks what a snapshot holds before it rests. That may exceed what is freed by 64 KiB for each block promoted meanwhile, where the old test allowed nothing. The product does [overstate it](bugs/H1220-a-test-races-with-promotions.md) for that moment. |
+
+## One chooser of targets
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `a_target_is_offered_to_a_sick_heir_only_if_no_better_one_takes_it` | The controller's ranking that it tested is gone. `a_drain_settles_for_a_sicker_replica_only_if_a_better_one_does_not_take_over` asks the same of [the chooser](chooser.md), with the same pairs and the same 3 s. | Not reviewed yet. |
+| `a_new_target_stays_for_a_while_and_goes_back_to_neither_of_the_last_two` | It is `balancing_leaves_a_new_target_for_a_while_and_goes_back_to_neither_of_the_last_two`, with the same times. | Not reviewed yet. |
+| Two stories in `old_disks.rs` that order a target back to its first node | A target now refuses that as a step of balancing, so they would have tested less. They drain every other node instead. Their demands are unchanged. | Not reviewed yet. |
+| `overload_is_pushed_back_and_changes_no_target` | It is back as it was before it allowed 16 handovers, and allows none ([T890](bugs/T890-balancing-in-a-test-of-overload.md)). The copy of it with no controller has gone, since it asked nothing more. | Not reviewed yet. |
+| The rule of `check/` that targets don't flap | Any handover was excused if the controller had logged some move of that volume. It must now match an earlier order to leave that very node, and for load to go to that very node. Still only one is excused. A change may now cost only three epochs, and faults that had no limit have one on handovers that nobody ordered. `nothing` and `fill-devices-in-turn` are new faults. | Not reviewed yet. |

@@ -18,16 +18,15 @@ A target that lacked room handed over to any follower that had some at that mome
 
 ## Fix
 
-A node counts as a successor only once its room has lasted for a minute, or for 5 s if writes lack room at the target. After 5 s without room for writes, [any will do](W1170-a-full-target-starves-beside-a-hovering-node.md). While only that keeps the target from handing over, its writes wait and are not refused.
+At first a node counted as a successor only once its room had lasted, or [writes had lacked room for 5 s](W1170-a-full-target-starves-beside-a-hovering-node.md). That still let a volume move every 5 s.
 
-The hold-down goes by the node, and not by the volume: to flap, a target must go back to a node that was lately short of room. So it needs no memory that a handover would lose, and a first handover is as prompt as before.
-The proposed hold-down was to grow. But writes may be refused for at most 10 s beside two nodes with room, which leaves it nothing to grow into.
+[The chooser](../chooser.md) now also remembers the nodes that a target has left. It goes back to one within the hold-down only when it has been full for 5 s, writes lack room, no other replica can take it, and the room there has lasted for 9 s.
+If that room keeps coming and going, writes must have lacked room for 10 s without a break, which doubles with each return up to 160 s.
 
 ## What it cost
 
-If two followers get room and the target gets none, writes wait up to 5 s longer. A node can still get its targets back within a minute if writes need that, since a volume that lacks room may move every 5 s.
-T982 and T983 wait for one chooser of targets.
+If two followers get room and the target gets none, writes wait up to 5 s longer. If the room of both keeps coming and going, and both are held down, writes are refused until the longer wait is over.
 
 ## Tests
 
-The first three stories of `hovering.rs`. Without the fix the first had 25 targets and the second five. The third guards against a hold-down that causes ENOSPC. The tester's case had no change of target in its minute.
+The first three stories of `hovering.rs`. Without the fix the first had 25 targets and the second five. The third guards against a hold-down that causes ENOSPC. `targets_rest_on_nodes_that_hover_at_full_under_writes_and_trims` has no fault at all, and `targets_that_chase_room_are_caught` puts the bug back. The tester's case had at most one change for a volume in its minute.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -14,14 +14,16 @@ One node was drained, and another filled. Targets went to the drained node, thou
 
 ## Cause
 
-A target that leaves a full node takes any follower that has room and is not sick. Five mechanisms move targets, and none arbitrates (`core/src/replication/target/transfer.rs`).
+A target that left a full node took any follower that had room and was not sick. Only controllers knew of drains.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+Each shard takes the drained nodes from its directory, and [the chooser](../chooser.md) ranks them below any replica that can serve. A full target goes to one only if writes lack room, and no other replica has taken over for 5 s or is fit to.
 
-One chooser, which knows tenure, drains, sickness, load and lasting room, as for T981. It must not cause ENOSPC where two replicas have room.
+## What it cost
 
-## Test
+Up to 5 s, where the drained node is the only way out.
 
-The case [`full_node_hands_targets_to_a_drained_one`](../../crates/baton/tests/cases/full_node_hands_targets_to_a_drained_one.py) is expected to fail.
+## Tests
+
+`a_full_node_hands_no_target_to_a_drained_one` and `no_hold_down_costs_a_write_beside_two_nodes_whose_room_has_lasted` in the simulator, and the case [`full_node_hands_targets_to_a_drained_one`](../../crates/baton/tests/cases/full_node_hands_targets_to_a_drained_one.py).

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed, wherever Raft leaves a choice.
 
 ## Who found it
 
@@ -14,14 +14,20 @@ A node was sick for 5 s, and later another was killed. Targets went back to node
 
 ## Cause
 
-An election's ranks take no account of who has been the target (`core/src/replication/election.rs`).
+An election's ranks took no account of who had been the target. Nor of drains or room.
+In the one run in which a sick node's targets all went to one follower, that follower [had none, and was alone in not being overloaded](../headroom.md#what-went-wrong). The volumes that stayed degraded were on full links, and were not traced.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+Each survivor asks [the chooser](../chooser.md) whether it is the favourite, and says so in its request for votes.
 
-Rank by the chooser of T982. It only prefers: a failover must never wait for a better node.
+Only the longest log can win. So a volume whose last write had reached just the former target goes back to it. To avoid that, the failover would have to wait for the other replica to catch up, and it must never wait for a better node.
 
-## Test
+## What it cost
 
-The case [`return_by_failover`](../../crates/baton/tests/cases/return_by_failover.sh) is expected to fail.
+No message and no wait. In a cluster of three, the node that has never lost the targets gets more of them after a second fault.
+
+## Tests
+
+In the simulator, `a_failover_goes_back_to_no_node_that_the_target_has_left`, `a_failover_avoids_a_drained_node_but_never_waits_for_another` and `a_sick_nodes_targets_spread`.
+In the case [`return_by_failover`](../../crates/baton/tests/cases/return_by_failover.sh) the sick node's 100 targets went 45 and 55 to the others, and none went back.

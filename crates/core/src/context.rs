@@ -1,7 +1,7 @@
 //! All that a shard's replicas share: the store, the peers, the clock, budgets and outgoing
 //! messages.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use baton_proto::admin::{AdminMessage, Takeover};
 use baton_proto::health::Verdict;
 use baton_proto::peer::{Body, Envelope, Health, PeerMessage, Space};
 use baton_proto::{BootId, ControlId, DiskId, Member, Message, Output, Party, Position, Reply};
-use baton_proto::{Generation, Record, Request, ShardId, Stamp, Time, VolumeId};
+use baton_proto::{Generation, NodeId, Record, Request, ShardId, Stamp, Time, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -109,6 +109,11 @@ pub struct Context<S: ?Sized = dyn Store> {
     health: Health,
     /// The last heartbeat that told of no shortage of room.
     had_room_at: Time,
+    /// The last heartbeat that told of ample room, and the last that told of less.
+    ample_at: Time,
+    short_at: Option<Time>,
+    /// The nodes that are drained or being removed, as a controller last said.
+    drained: BTreeSet<NodeId>,
     outputs: VecDeque<Output>,
     /// What waits for the store to flush, in order of position.
     held: VecDeque<(Position, AfterFlush)>,
@@ -149,6 +154,9 @@ impl<S: Store> Context<S> {
             health: store.health(now),
             edges_withdrawn_at: BTreeMap::new(),
             had_room_at: now,
+            ample_at: now,
+            short_at: None,
+            drained: BTreeSet::new(),
             stats: Stats::default(),
             deferred_copies: DeferredCopies::default(),
             outputs: VecDeque::new(),
@@ -300,6 +308,28 @@ impl<S: Store + ?Sized> Context<S> {
         if self.health.space < Space::Scarce {
             self.had_room_at = self.now;
         }
+        match self.health.space {
+            Space::Ample => self.ample_at = self.now,
+            _ => self.short_at = Some(self.now),
+        }
+    }
+
+    pub fn ample_at(&self) -> Time {
+        self.ample_at
+    }
+
+    /// If it has ample room: how long since it lacked that.
+    pub fn room_for(&self) -> Option<Duration> {
+        let span = self.short_at.map_or(Duration::MAX, |at| self.now - at);
+        (self.health.space == Space::Ample).then_some(span)
+    }
+
+    pub fn is_drained(&self, node: NodeId) -> bool {
+        self.drained.contains(&node)
+    }
+
+    pub fn set_drained(&mut self, nodes: BTreeSet<NodeId>) {
+        self.drained = nodes;
     }
 
     pub fn short_of_room_for(&self) -> Duration {

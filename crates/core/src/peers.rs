@@ -147,9 +147,10 @@ impl Peer {
         self.health.space >= Space::Scarce && self.filled_at.is_some_and(|at| now - at < LASTING)
     }
 
-    /// Whether it has ample room, and has not been heard to lack it within this span.
-    pub fn has_had_room_for(&self, now: Time, span: Duration) -> bool {
-        self.health.space == Space::Ample && self.short_at.is_none_or(|at| now - at >= span)
+    /// If it has ample room: how long since it was heard to lack that.
+    pub fn room_for(&self, now: Time) -> Option<Duration> {
+        let span = self.short_at.map_or(Duration::MAX, |at| now - at);
+        (self.health.space == Space::Ample).then_some(span)
     }
 
     pub fn verdict(&self) -> Verdict {

@@ -158,6 +158,17 @@ impl Directory {
         fleet
     }
 
+    /// Those that are being removed, too.
+    pub fn drained_nodes(&self) -> BTreeSet<NodeId> {
+        let contents = self.contents();
+        contents
+            .nodes
+            .values()
+            .filter(|it| it.site.mode != NodeMode::Active)
+            .map(|it| it.node)
+            .collect()
+    }
+
     pub(crate) fn listings(&self) -> Vec<Listing> {
         self.contents().nodes.values().cloned().collect()
     }

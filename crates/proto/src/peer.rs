@@ -315,6 +315,7 @@ pub struct VoteRequest {
     pub round: Round,
     pub last: Stamp,
     pub repaired: bool,
+    /// It takes itself for the best of the survivors. From 0.4.0 or earlier, that it is not sick.
     pub healthy: bool,
     /// The last entry that it knows to be committed.
     pub committed: Stamp,

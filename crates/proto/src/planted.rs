@@ -26,6 +26,8 @@ pub enum Bug {
     HandoverForgetsFlights,
     SnapshotDiskByDisk,
     UndampedBalancing,
+    RoomIsChased,
+    ImpatientElections,
     SalvageErasesTheRest,
     SalvageTakesPartBuilt,
     UnreadableIsHealthy,

@@ -66,12 +66,13 @@ pub enum Approval {
 pub struct Machine(Vec<Option<Bookmark>>);
 
 /// What each of a node's shards is told as it starts.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Settings {
     pub demote_after: Option<std::time::Duration>,
     pub trusts_flushes: bool,
     /// The node that the roster shuts out.
     pub expelled: Option<NodeId>,
+    pub drained: Vec<NodeId>,
 }
 
 /// Its methods name a shard by its index.
@@ -210,6 +211,7 @@ impl Node {
             shard.set_demote_after(self.settings.demote_after);
             shard.set_trusts_flushes(self.settings.trusts_flushes);
             shard.set_expelled_nodes(self.settings.expelled.into_iter().collect());
+            shard.set_drained_nodes(self.settings.drained.iter().copied().collect());
         }
     }
 

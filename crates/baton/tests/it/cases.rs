@@ -82,8 +82,8 @@ cases! {
     #[ignore = "a guest"] vhost_memory_slots { known_bug!("H973" fails with "could be plugged in"); }
     #[ignore = "slow"] clone_waits_for_expelled_origin { known_bug!("H974" fails with "no answer in"); }
     #[ignore = "slow"] old_volume_is_never_rebuilt { known_bug!("H975" fails with "stays on two replicas"); }
-    #[ignore = "a heavy load"] full_node_hands_targets_to_a_drained_one { known_bug!("T982" fails with "went to the drained node"); }
-    #[ignore = "a heavy load"] return_by_failover { known_bug!("T983" fails with "went back to it"); }
+    #[ignore = "a heavy load"] full_node_hands_targets_to_a_drained_one {}
+    #[ignore = "a heavy load"] return_by_failover {}
     #[ignore = "a heavy load"] kill_on_full_links {}
     #[ignore = "a heavy load"] target_starves_behind_followers {}
     #[ignore = "a heavy load"] relayed_requests_starve {}

@@ -12,9 +12,12 @@ use baton_proto::admin::Cause;
 use baton_proto::health::{Diagnosis, Symptom, Verdict};
 use baton_proto::limits::{HEARTBEAT_INTERVAL, SILENCE};
 use baton_proto::peer::{Body, Envelope, Health, Round, Space, VoteRequest};
-use baton_proto::{Epoch, MemberRole, ReplicaId, ShardId, Stamp, Time, VolumeId};
+use baton_proto::planted::Bug;
+use baton_proto::{Epoch, Member, MemberRole, ReplicaId, ShardId, Stamp, Time, VolumeId};
 use rustc_hash::FxBuildHasher;
+use smallvec::SmallVec;
 
+use super::chooser::{self, Candidate};
 use super::doubt::is_stuck;
 use super::group::Group;
 use crate::context::Context;
@@ -51,17 +54,26 @@ pub struct Followed {
 struct Rank {
     last: Stamp,
     repaired: bool,
-    healthy: bool,
-    /// Spreads a lost shard's volumes over the survivors. A new volume goes to its first member.
+    /// By its own account, so that two replicas agree on their order even if they see the cluster differently.
+    is_favourite: bool,
     lot: u64,
 }
 
 impl Rank {
-    fn new(volume: VolumeId, id: ReplicaId, last: Stamp, repaired: bool, healthy: bool) -> Self {
-        let is_new = last.index == 0;
-        let lot = if is_new { !id.0 } else { FxBuildHasher.hash_one((volume, last.epoch, id)) };
-        Self { last, repaired, healthy, lot }
+    fn new(
+        volume: VolumeId,
+        id: ReplicaId,
+        last: Stamp,
+        repaired: bool,
+        is_favourite: bool,
+    ) -> Self {
+        Self { last, repaired, is_favourite, lot: lot(volume, id, last) }
     }
+}
+
+/// Spreads a lost shard's volumes over the survivors. A new volume goes to its first member.
+fn lot(volume: VolumeId, id: ReplicaId, last: Stamp) -> u64 {
+    if last.index == 0 { !id.0 } else { FxBuildHasher.hash_one((volume, last.epoch, id)) }
 }
 
 /// What ails a sick shard.
@@ -193,7 +205,7 @@ impl Election {
     }
 
     /// The target of the current epoch has spoken.
-    pub fn hear_target(&mut self, cx: &Context, group: &Group, id: ReplicaId, shard: ShardId) {
+    pub fn hear_target(&mut self, cx: &Context, group: &mut Group, id: ReplicaId, shard: ShardId) {
         let (epoch, life) = (group.epoch(), cx.peers.life(shard));
         let followed = Some(Followed { id, shard, epoch, life });
         if self.followed != followed {
@@ -206,12 +218,13 @@ impl Election {
     }
 
     /// This replica has become the target. Returns why.
-    pub fn win(&mut self, cx: &Context, group: &Group) -> Cause {
+    pub fn win(&mut self, cx: &Context, group: &mut Group) -> Cause {
         self.note_move(cx, group, cx.id);
         std::mem::replace(self, Self { escape: self.escape, ..Self::default() }).cause
     }
 
-    fn note_move(&mut self, cx: &Context, group: &Group, to: ShardId) {
+    fn note_move(&mut self, cx: &Context, group: &mut Group, to: ShardId) {
+        group.tenures.note_target(cx.now, to.node);
         let monitor = cx.peers.monitor();
         let own = Ailment::of(cx.verdict(), monitor.advertised_latency(), monitor.is_overloaded());
         let others = group.members.iter().filter(|member| member.shard != to);
@@ -416,6 +429,9 @@ impl Election {
     /// Whether this epoch's election only waits for votes that are on their way to the drives.
     /// We then start no other and back no other, since its votes would only queue behind these.
     fn awaits_votes(&self, cx: &Context, group: &Group) -> bool {
+        if Bug::ImpatientElections.is_planted() {
+            return false;
+        }
         if let Some(id) = group.unflushed_vote(cx) {
             return id == group.me
                 || group.member(id).is_some_and(|it| cx.peers.reach(it).is_some());
@@ -458,9 +474,13 @@ impl Election {
         self.hold_still(cx, group);
         // Both survivors notice at about the same time. If each backed the other they would split
         // the vote, so the better placed one answers by standing itself.
-        let is_healthy = group.is_fit_to_lead(cx);
+        // It must go by what it has told the other, or each could give way.
+        let is_favourite = match group.is_pre_candidate() {
+            true => group.is_favourite,
+            false => Self::is_favourite(cx, group),
+        };
         let ours =
-            Rank::new(group.volume, group.me, group.log().last(), group.repaired, is_healthy);
+            Rank::new(group.volume, group.me, group.log().last(), group.repaired, is_favourite);
         let theirs =
             Rank::new(group.volume, envelope.from, request.last, request.repaired, request.healthy);
         if ours > theirs && self.should_stand(cx, group) && cx.now >= self.patient_until {
@@ -528,6 +548,17 @@ impl Election {
         self.repeat_at = cx.now + LASTING / 2;
     }
 
+    /// Whether the chooser would have this replica, of those that could replace the last target.
+    fn is_favourite(cx: &Context, group: &Group) -> bool {
+        let is_old = |it: &Member| it.id != group.me && group.tenures.is_on(it.shard.node);
+        let voters = group.members.iter().filter(|it| it.is_voter() && !is_old(it));
+        let candidates = SmallVec::<[_; 4]>::from_iter(voters.filter_map(|it| {
+            let lot = lot(group.volume, it.id, group.log().last());
+            Some(Candidate { lot, ..group.candidate(cx, it)? })
+        }));
+        chooser::favourite(cx.now, &group.tenures, &candidates) == Some(group.me)
+    }
+
     fn should_stand(&self, cx: &Context, group: &Group) -> bool {
         // A replica with data still to fetch would be no better than a target that is only sick.
         let may_stand =
@@ -587,6 +618,7 @@ impl Election {
                 .map_or(Cause::NoTarget, |diagnosis| Cause::TargetSick(old.shard, diagnosis)),
             None => Cause::NoTarget,
         };
+        group.is_favourite = Self::is_favourite(cx, group);
         // A lone voter wins on the spot, and the library wants a leader's log flushed.
         let is_flushed = group.is_flushed();
         if is_flushed || group.other_voters().next().is_some() {

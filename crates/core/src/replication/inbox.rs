@@ -191,7 +191,7 @@ impl Replica {
         self.intake.screen(cx, &mut self.group, envelope.epoch, &mut envelope.body);
         let from = envelope.from;
         self.group.receive(cx, envelope);
-        self.election.hear_target(cx, &self.group, from, sender);
+        self.election.hear_target(cx, &mut self.group, from, sender);
     }
 
     /// The store takes writes again, and this follower has kept some.

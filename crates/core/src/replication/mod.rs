@@ -10,6 +10,7 @@
 //! ```
 
 mod catch_up;
+mod chooser;
 mod demotion;
 mod doubt;
 mod election;
@@ -20,8 +21,9 @@ mod reconfiguration;
 mod renewal;
 mod repair;
 mod target;
-mod tenure;
 mod vacancy;
+
+use std::time::Duration;
 
 use baton_proto::activity::Busy;
 use baton_proto::admin::{Progress, Report, Served, Takeover};
@@ -30,6 +32,7 @@ use baton_proto::relay::{Answer, Question};
 use baton_proto::{DiskId, Index, Position, ReplicaId, Request, ShardId, Stamp, Time, VolumeId};
 
 pub use self::catch_up::{join, would_join_diverged};
+use self::chooser::{Reason, Tenures};
 use self::demotion::Reinstatement;
 use self::doubt::Doubt;
 pub use self::doubt::{answer_without_replica, remembered};
@@ -39,7 +42,6 @@ use self::intake::Intake;
 use self::repair::Repair;
 use self::target::Target;
 pub use self::target::check;
-use self::tenure::Tenures;
 use self::vacancy::Vacancy;
 use crate::blocks::{Outcome, Role};
 use crate::context::{Caller, Context};
@@ -77,7 +79,6 @@ pub struct Replica {
     waited_in_doubt: bool,
     /// The entry that it had applied at the last report.
     reported: Index,
-    tenures: Tenures,
     /// All was well and idle at the last report, and nothing has happened since.
     pub is_at_rest: bool,
 }
@@ -87,6 +88,7 @@ pub struct Heard {
     id: ReplicaId,
     vouched_for: bool,
     doubt: Option<Box<Doubt>>,
+    tenures: Tenures,
 }
 
 impl Replica {
@@ -94,6 +96,7 @@ impl Replica {
     pub fn load(cx: &mut Context, volume: VolumeId, before: Option<Heard>) -> Option<Self> {
         let mut group = Group::load(cx, volume)?;
         group.need_peers(cx);
+        group.tenures = before.as_ref().map_or(group.tenures, |it| it.tenures);
         let before = before.filter(|it| it.id == group.me);
         let vouched_for = before.as_ref().is_some_and(|it| it.vouched_for);
         let mut doubt = before.and_then(|it| it.doubt);
@@ -105,7 +108,6 @@ impl Replica {
         let mut replica = Self {
             election: Election::new(cx, &group),
             reported: group.applied,
-            tenures: Tenures::default(),
             group,
             intake: Intake::default(),
             reinstatement: Reinstatement::default(),
@@ -127,7 +129,8 @@ impl Replica {
     }
 
     pub fn take_heard(&mut self) -> Heard {
-        Heard { id: self.id(), vouched_for: self.vouched_for, doubt: self.doubt.take() }
+        let (doubt, tenures) = (self.doubt.take(), self.group.tenures);
+        Heard { id: self.id(), vouched_for: self.vouched_for, doubt, tenures }
     }
 
     pub fn retire(mut self, cx: &mut Context) {
@@ -413,10 +416,15 @@ impl Replica {
         self.settle(cx);
     }
 
-    /// If this replica is the target, it tries to pass that role to any other that is current.
+    /// If this replica is the target, it tries once to pass that role to any other that is current.
     pub fn transfer_target(&mut self, cx: &mut Context) {
         if let Some(target) = &mut self.target {
-            target.begin_transfer(cx, &mut self.group, None, |_, _| true);
+            target.begin_transfer(
+                cx,
+                &mut self.group,
+                None,
+                Reason::Exit { waited: Duration::MAX },
+            );
             self.settle(cx);
         }
     }
@@ -492,10 +500,6 @@ impl Replica {
             ..self.target.as_ref().map(|target| target.served()).unwrap_or_default()
         };
         report.activity.add(busy);
-        let followed = || self.election.target(cx, group).map(|it| it.id);
-        if let Some(target) = self.target.as_ref().map(|_| group.me).or_else(followed) {
-            self.tenures.note_target(cx.now, target);
-        }
         let members = self.doubt.as_ref().map(|doubt| doubt.latest_members(cx, group));
         self.reinstatement.watch(cx, group, members.as_deref(), report);
         // Every creation and target transfer leaves a moment with no target, which is no cause for alarm.
@@ -504,7 +508,7 @@ impl Replica {
         let is_calm = match &mut self.target {
             Some(target) => {
                 target.watch_progress(cx, group);
-                target.add_to_report(cx, group, &self.tenures, report)
+                target.add_to_report(cx, group, report)
             }
             None => self.election.target(cx, group).is_some_and(|target| {
                 !self.vacancy.watch(cx, group, target.id) && group.log().weight() == 0
@@ -622,7 +626,7 @@ impl Replica {
 
     fn step_up(&mut self, cx: &mut Context) {
         let (volume, epoch) = (self.group.volume, self.group.epoch());
-        let cause = self.election.win(cx, &self.group);
+        let cause = self.election.win(cx, &mut self.group);
         cx.note_takeover(Takeover { volume, epoch, cause });
         self.target = Some(Box::new(Target::new(cx, &mut self.group)));
     }

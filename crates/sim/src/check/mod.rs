@@ -30,6 +30,8 @@ pub enum Promise {
     OneTarget,
     /// P4: no request is dropped, and a healed cluster serves within 10 s.
     Progress,
+    /// A fault or an order costs a volume only a few epochs, and nothing else costs it any.
+    NoFlapping,
     /// P5.
     SafeAbort,
     /// P6.

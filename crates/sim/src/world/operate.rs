@@ -148,6 +148,19 @@ impl World {
         self.wake_all();
     }
 
+    /// Tells every node that just these are drained. Nobody asks their targets to leave.
+    pub fn mark_drained(&mut self, nodes: &[Pid]) {
+        self.trace.note(self.now, format_args!("ACT drained {nodes:?}"));
+        let ids = Vec::from_iter(nodes.iter().map(|&it| self.layout.shard_of(it).node));
+        self.nodes.iter_mut().for_each(|node| node.configure(|it| it.drained.clone_from(&ids)));
+    }
+
+    /// Drains every other node, and asks the volume's target to leave. Unlike balancing, that can take it back.
+    pub fn drain_towards(&mut self, volume: VolumeId, node: Pid) {
+        self.mark_drained(&Vec::from_iter(self.node_pids().filter(|&it| it != node)));
+        self.ask(volume, Op::Transfer { to: None });
+    }
+
     pub fn grow(&mut self, volume: VolumeId, by_blocks: u64) {
         self.trace.note(self.now, format_args!("ACT grow {volume} by {by_blocks}"));
         self.controller.change(volume, |volume| {

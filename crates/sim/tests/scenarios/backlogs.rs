@@ -1,5 +1,7 @@
 //! Elections and transfers on drives that are the limit of the load, where a vote waits behind many flushes.
 
+use baton_proto::planted::Bug;
+use baton_sim::check::Promise;
 use baton_sim::{Fault, Verb};
 use baton_store::Config;
 
@@ -84,6 +86,14 @@ fn a_target_hands_over_amid_a_backlog_in_time() -> Verdict {
 #[test]
 fn a_failover_amid_a_far_deeper_backlog_costs_no_more_epochs() -> Verdict {
     amid_a_backlog(3 * MB / 2, kill).map(drop)
+}
+
+/// T980.
+#[test]
+fn elections_that_do_not_wait_for_queued_votes_are_caught() {
+    Bug::plant_in_thread(Some(Bug::ImpatientElections));
+    let verdict = amid_a_backlog(3 * MB / 2, kill);
+    assert_eq!(verdict.map_err(|it| it.promise), Err(Promise::NoFlapping));
 }
 
 #[test]

@@ -1,20 +1,24 @@
 //! Nodes that are all but full, and have room by turns.
 
+use baton_core::store::prelude::*;
+use baton_proto::peer::Space;
+use baton_proto::planted::Bug;
+use baton_sim::check::Promise;
 use baton_sim::{Ailments, Fault, Verb};
 
 use super::*;
 
-fn fill_up(world: &mut World, node: Pid, span: Duration) {
+pub fn fill_up(world: &mut World, node: Pid, span: Duration) {
     let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
     world.inflict(Fault::Disk(node, full), span);
 }
 
-fn one_volume() -> Shape {
+pub fn one_volume() -> Shape {
     Shape { vms: vec![vec![[0, 1, 2]]], ..shape() }
 }
 
 /// A write to a place that has had none, and so needs room.
-fn grow(world: &mut World, round: u64) {
+pub fn grow(world: &mut World, round: u64) {
     world.request(Verb::Write, LEAD, 512 + 128 * round..520 + 128 * round);
 }
 
@@ -87,4 +91,43 @@ fn a_target_that_stays_full_hands_over_though_its_followers_room_never_lasts() {
             Ok(())
         });
     }
+}
+
+/// Three equal nodes are filled by writes, and trims free a little now and then. Nothing else happens.
+fn hover(seed: u64) -> Verdict {
+    let vms = vec![vec![[0, 1, 2], [1, 2, 0], [2, 0, 1]], vec![[0, 2, 1], [1, 0, 2], [2, 1, 0]]];
+    let (shape, mut dice) = (Shape { nodes: 3, racks: 3, vms, ..shape() }, Dice::new(seed));
+    let store = baton_store::Config::tiny();
+    let mut world = World::with_store(dice.fork(), &shape, &store, Trace::default())?;
+    world.wait_until_attached()?;
+    world.leave_for_copies(&[0, 1, 2].map(|node| (node, 1 << 20)))?;
+    let is_ample = |world: &World, node| {
+        world.store(node).is_some_and(|it| it.health(world.now()).space == Space::Ample)
+    };
+    let (mut crossings, mut were_ample) = ([0; 3], [true; 3]);
+    for _ in 0..3000 {
+        let verb = if dice.percent(25) { Verb::Trim } else { Verb::Write };
+        let first = dice.below(VOLUME_BLOCKS / 16) * 128;
+        world.offer(verb, dice.pick(&world.volumes()), first..first + 128);
+        world.run_for(ms(20))?;
+        for node in 0..3 {
+            let was = std::mem::replace(&mut were_ample[node], is_ample(&world, node));
+            crossings[node] += u32::from(was != were_ample[node]);
+        }
+    }
+    println!("seed {seed}: {crossings:?} crossings, {:?} changes", changes(&world));
+    assert!(crossings.iter().all(|&it| it >= 10), "the nodes did not hover");
+    world.finish().map(drop)
+}
+
+#[test]
+fn targets_rest_on_nodes_that_hover_at_full_under_writes_and_trims() -> Verdict {
+    (0..2).try_for_each(hover)
+}
+
+/// T981.
+#[test]
+fn targets_that_chase_room_are_caught() {
+    Bug::plant_in_thread(Some(Bug::RoomIsChased));
+    assert_eq!((0..2).try_for_each(hover).map_err(|it| it.promise), Err(Promise::NoFlapping));
 }

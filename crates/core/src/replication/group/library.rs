@@ -141,13 +141,13 @@ impl Group {
         let (commit, commit_epoch) = self.raft.raft_log.commit_info();
         let committed = Stamp { epoch: Epoch(commit_epoch), index: commit };
         for voter in self.other_voters() {
-            let request = self.vote_request(cx, Round::Vote, self.log().last(), committed);
+            let request = self.vote_request(Round::Vote, self.log().last(), committed);
             self.tell(cx, voter.id, request);
         }
     }
 
-    fn vote_request(&self, cx: &Context, round: Round, last: Stamp, committed: Stamp) -> Body {
-        let (repaired, healthy) = (self.repaired, self.is_fit_to_lead(cx));
+    fn vote_request(&self, round: Round, last: Stamp, committed: Stamp) -> Body {
+        let (repaired, healthy) = (self.repaired, self.is_favourite);
         Body::VoteRequest(VoteRequest { round, last, repaired, healthy, committed })
     }
 
@@ -163,7 +163,7 @@ impl Group {
     fn send_queued(&mut self, cx: &mut Context) {
         let mut messages = std::mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {
-            if let Some(body) = self.translate(cx, &message) {
+            if let Some(body) = self.translate(&message) {
                 let envelope = self.envelope(ReplicaId(message.to), body);
                 self.send(cx, Envelope { epoch: Epoch(message.term), ..envelope });
             }
@@ -171,10 +171,10 @@ impl Group {
         self.raft.msgs = messages;
     }
 
-    fn translate(&self, cx: &Context, message: &eraftpb::Message) -> Option<Body> {
+    fn translate(&self, message: &eraftpb::Message) -> Option<Body> {
         let stamp = |index| Stamp { epoch: Epoch(message.log_term), index };
         let committed = Stamp { epoch: Epoch(message.commit_term), index: message.commit };
-        let request = |round| self.vote_request(cx, round, stamp(message.index), committed);
+        let request = |round| self.vote_request(round, stamp(message.index), committed);
         let ballot = |round| Body::VoteReply { round, granted: !message.reject, committed };
         Some(match message.msg_type {
             MessageType::MsgAppend => {

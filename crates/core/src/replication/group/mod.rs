@@ -12,7 +12,6 @@ mod stream;
 
 use std::time::Duration;
 
-use baton_proto::health::Verdict;
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::Appended;
 use baton_proto::planted::{Bug, Tripwire};
@@ -26,6 +25,7 @@ use raft::{Raft, StateRole};
 use self::log::Log;
 pub use self::progress::{Mode, Progress};
 use super::Fate;
+use super::chooser::{Candidate, Tenures};
 use crate::context::{AfterFlush, Context};
 use crate::need::Need;
 use crate::peers::Peer;
@@ -66,8 +66,9 @@ pub struct Group {
     pub fate: Fate,
     /// Until then it lets the others elect a target without it.
     pub stands_aside_until: Time,
-    /// Until then it loses a tie in an election, since it was asked to hand the target over.
-    pub gives_way_until: Time,
+    pub tenures: Tenures,
+    /// It took itself for the chooser's favourite when it last stood. Its requests for votes say so.
+    pub is_favourite: bool,
     /// While it is in doubt: the longest log that it may have acknowledged. It backs no shorter one.
     pub recovery_point: Stamp,
     /// The sender of the message in hand, who may be a member too new for us to know.
@@ -93,6 +94,11 @@ impl Group {
         let (members, applied) = (state.members.clone(), state.applied.index);
         let (placed, applied_in) = (state.placement.shards, state.applied.epoch);
         let highest = state.ownership.highest.max(Generation(state.snapshots.highest_number()));
+        // Whom it last voted for is all that a restart leaves of the targets that there have been.
+        let mut tenures = Tenures::default();
+        if let Some(last) = vote.voted_for.and_then(|id| state.member(id)) {
+            tenures.note_target(cx.now, last.shard.node);
+        }
         if state.snapshots.origin().is_some() {
             cx.need(volume, Need::Fill);
         }
@@ -119,7 +125,8 @@ impl Group {
             fill_stalled_since: None,
             fate: Fate::Lives,
             stands_aside_until: Time(0),
-            gives_way_until: Time(0),
+            tenures,
+            is_favourite: false,
             recovery_point: Stamp::default(),
             sender: None,
             logged_at: flushed_at,
@@ -271,9 +278,27 @@ impl Group {
         self.members.len() == REPLICAS && self.members.iter().all(is_placed)
     }
 
-    /// Whether its shard is healthy, and it has not lately been asked to hand the target over.
-    pub fn is_fit_to_lead(&self, cx: &Context) -> bool {
-        cx.verdict() == Verdict::Healthy && cx.now >= self.gives_way_until
+    /// What the chooser is told of a member's shard, if that is this one or in touch.
+    pub fn candidate(&self, cx: &Context, member: &Member) -> Option<Candidate> {
+        let (verdict, room, is_overloaded, latency) = if member.id == self.me {
+            let own = cx.peers.monitor();
+            (own.verdict(), cx.room_for(), own.is_overloaded(), own.advertised_latency())
+        } else {
+            let peer = cx.peers.reach(member)?;
+            (peer.verdict(), peer.room_for(cx.now), peer.is_overloaded(), peer.latency())
+        };
+        Some(Candidate {
+            id: member.id,
+            shard: member.shard,
+            verdict,
+            room,
+            is_drained: cx.is_drained(member.shard.node),
+            is_overloaded,
+            latency,
+            is_ready: true,
+            has_failed: false,
+            lot: 0,
+        })
     }
 
     /// The other voters.

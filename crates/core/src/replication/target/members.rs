@@ -11,6 +11,7 @@ use baton_proto::{Index, Member, MemberRole, Position, Record, ReplicaId, is_joi
 use super::{Target, announce};
 use crate::context::{AfterFlush, Context};
 use crate::peers::Touch;
+use crate::replication::chooser::Reason;
 use crate::replication::demotion::{Demoter, is_away};
 use crate::replication::doubt::is_stuck;
 use crate::replication::group::Group;
@@ -82,7 +83,7 @@ impl Target {
         member: ReplicaId,
     ) {
         if vacancy::is_worth_a_transfer(cx, group, member) {
-            self.begin_transfer(cx, group, None, |it, _| it.id == follower);
+            self.begin_transfer(cx, group, None, Reason::Vacancy(follower));
         }
     }
 
@@ -232,7 +233,7 @@ impl Target {
         let members = match change {
             None => return self.forget_epochs(cx, group),
             Some(Change::Remove(id)) if id == group.me => {
-                self.begin_transfer(cx, group, None, |_, _| true);
+                self.exit(cx, group);
                 return group.wake_after(cx, ELECTION_TIME);
             }
             Some(change) => configuration.into_members_after(change),

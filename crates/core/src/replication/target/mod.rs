@@ -45,9 +45,8 @@ use self::meter::Meter;
 use self::pending::{Pending, has_copy};
 use self::queries::{Queries, Question};
 use self::shortage::Shortage;
-use self::transfer::Transfer;
+use self::transfer::{Transfer, Tries};
 use super::group::Group;
-use super::tenure::Tenures;
 use crate::context::{Caller, Context};
 use crate::flow::{Call, PathId, Sender};
 use crate::tuning::{ELECTION_TIME, JITTER, LASTING};
@@ -65,9 +64,7 @@ pub struct Target {
     reshaping: Reshaping,
     filled: Filled,
     transfer: Option<Transfer>,
-    /// How many target transfers have come to nothing, and when another may begin. Each holds up I/O.
-    failed_transfers: usize,
-    next_transfer: Time,
+    tries: Tries,
     /// It is in touch with a majority.
     working: bool,
     /// Its standing on the path to the shard's own drive, which admits writes to the log.
@@ -96,8 +93,7 @@ impl Target {
             reshaping: Reshaping::default(),
             filled: Filled::default(),
             transfer: None,
-            failed_transfers: 0,
-            next_transfer: cx.now,
+            tries: Tries::default(),
             working: true,
             sender: Sender::new(PathId::OWN_DRIVE),
             dirty: false,
@@ -350,12 +346,11 @@ impl Target {
         &mut self,
         cx: &mut Context,
         group: &mut Group,
-        tenures: &Tenures,
         report: &mut Report,
     ) -> bool {
         let served = self.meter.take(cx.now);
         cx.peers.strain_mut().note_served(served.requests, served.wait);
-        let heirs = || self.heirs(cx, group, tenures);
+        let heirs = || self.heirs(cx, group);
         report.activity.add_movable(group.volume, served.lasting_work, heirs);
         let is_idle = served.requests == 0 && self.charged_bytes == 0;
         if is_idle {
@@ -389,14 +384,6 @@ impl Target {
     /// Its part of the replica's work since the last report.
     pub fn served(&self) -> Busy {
         self.meter.served()
-    }
-
-    /// The followers to which balancing may pass its role.
-    fn heirs(&self, cx: &Context, group: &Group, tenures: &Tenures) -> Vec<ShardId> {
-        let is_heir = |it: &Member| {
-            it.id != group.me && it.is_new_voter() && tenures.may_pass_to(cx.now, it.id)
-        };
-        self.followers.current(cx, group).filter(is_heir).map(|it| it.shard).collect()
     }
 
     fn has_work(&self, group: &Group) -> bool {

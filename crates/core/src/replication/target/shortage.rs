@@ -13,7 +13,7 @@ use super::followers::Followers;
 use super::need::Need;
 use super::overwrites::Overwrites;
 use super::pending::Pending;
-use super::transfer::is_held_down;
+use super::transfer::awaits_successor;
 use crate::context::{Caller, Context};
 use crate::replication::group::Group;
 use crate::tuning::{JITTER, STUCK_AFTER};
@@ -101,7 +101,7 @@ impl Shortage {
         // An overwrite does not begin anew a wait that the volume's growth has had already.
         let since = self.since[Need::Growth as usize].map_or(since, |it| it.min(since));
         need.is_met(cx, group, true)
-            && (cx.now - since < STUCK_AFTER || is_held_down(cx, group, since))
+            && (cx.now - since < STUCK_AFTER || awaits_successor(cx, group, since))
     }
 
     /// Since when writes have found no room.

@@ -1,28 +1,40 @@
 //! Passing the target's role to another member.
 //!
-//! The target stops admitting records, waits until its successor has the whole log, and tells it
+//! The [chooser](crate::replication::chooser) says whether, and to which. The target stops admitting records, waits until its successor has the whole log, and tells it
 //! to stand. If that takes too long it goes on serving.
 
 use std::time::Duration;
 
-use baton_proto::activity::COOL_DOWN;
-use baton_proto::health::Verdict;
 use baton_proto::peer::{Body, Space};
-use baton_proto::{Condition, Member, ReplicaId, ShardId, Time, is_quorum};
+use baton_proto::{Condition, ReplicaId, ShardId, Time, is_quorum};
+use smallvec::SmallVec;
 
 use super::Target;
 use crate::context::{Caller, Context};
 use crate::peers::Peer;
+use crate::replication::chooser::{self, Candidate, ROOM_PATIENCE, Reason};
 use crate::replication::doubt::is_stuck;
 use crate::replication::election::{SLOWNESS_MAX, queue_time};
 use crate::replication::group::Group;
-use crate::tuning::{ELECTION_TIME, STALL_MAX};
+use crate::tuning::{ELECTION_TIME, RECENT, STUCK_AFTER};
 
-/// Full nodes have room by turns, whenever a little is freed, and a target that went to whichever had
-/// some would never rest. So a node counts only once its room has lasted this long,
-const HOLD_DOWN: Duration = Duration::from_secs(60);
-/// or this long if writes lack room here. Once they have lacked it for as long, any room will do.
-const URGENT_HOLD_DOWN: Duration = STALL_MAX.checked_div(2).expect("two is not zero");
+/// What a target remembers of its tries to hand over.
+#[derive(Default)]
+pub struct Tries {
+    /// When it was first asked to leave, and when last.
+    asked: Option<(Time, Time)>,
+    /// The successor in the last that came to nothing, and when another may begin. Each holds up I/O.
+    failed: Option<(ReplicaId, Time)>,
+}
+
+impl Tries {
+    /// It is asked to leave. Returns for how long it has been.
+    fn note_asked(&mut self, now: Time) -> Duration {
+        let first = self.asked.filter(|(_, last)| now - *last < RECENT).map_or(now, |it| it.0);
+        self.asked = Some((first, now));
+        now - first
+    }
+}
 
 pub struct Transfer {
     to: ReplicaId,
@@ -42,10 +54,16 @@ impl Target {
         caller: Caller,
         to: Option<ShardId>,
     ) {
-        let suits = |member: &Member, _: &Peer| to.is_none_or(|to| to == member.shard);
-        match self.begin_transfer(cx, group, Some(caller), suits) {
-            true => group.gives_way_until = cx.now + COOL_DOWN,
-            false => group.route_here(cx, caller),
+        // On a drained node, a controller's choice is no more than a reminder.
+        let reason = match to.filter(|_| !cx.is_drained(cx.id.node)) {
+            Some(to) => Reason::Balance(to),
+            None => Reason::Drain {
+                waited: self.tries.note_asked(cx.now),
+                is_fit: !cx.verdict().is_sick() && cx.health().space == Space::Ample,
+            },
+        };
+        if !self.begin_transfer(cx, group, Some(caller), reason) {
+            group.route_here(cx, caller);
         }
     }
 
@@ -55,26 +73,54 @@ impl Target {
         if cx.health().space == Space::Ample {
             return;
         }
-        let may_leave = !group.repaired || others_have_room(cx, group);
-        if may_leave && !self.leave_for_room(cx, group) && !group.repaired {
-            self.begin_transfer(cx, group, None, |_, _| true);
+        if !group.repaired {
+            self.exit(cx, group);
+        } else if others_have_room(cx, group) {
+            self.leave_for_room(cx, group);
         }
     }
 
     /// Hands over to a follower that has room, if we have none, and says whether it did. That helps even
     /// while we miss the other follower, since the successor may reach it.
     pub(super) fn leave_for_room(&mut self, cx: &mut Context, group: &mut Group) -> bool {
-        let (now, hold_down) = (cx.now, self.hold_down(cx.now));
-        cx.health().space != Space::Ample
-            && self.begin_transfer(cx, group, None, |_, peer| peer.has_had_room_for(now, hold_down))
+        let starved = self.shortage.since().map(|since| starved_for(cx, since));
+        let reason = Reason::Room { lacked: cx.now - cx.ample_at(), starved };
+        cx.health().space != Space::Ample && self.begin_transfer(cx, group, None, reason)
     }
 
-    fn hold_down(&self, now: Time) -> Duration {
-        match self.shortage.since() {
-            None => HOLD_DOWN,
-            Some(since) if now - since < URGENT_HOLD_DOWN => URGENT_HOLD_DOWN,
-            Some(_) => Duration::ZERO,
-        }
+    /// To be called again and again by a target that can't stay.
+    pub(super) fn exit(&mut self, cx: &mut Context, group: &mut Group) {
+        let waited = self.tries.note_asked(cx.now);
+        self.begin_transfer(cx, group, None, Reason::Exit { waited });
+    }
+
+    /// The followers to which balancing may pass its role.
+    pub(super) fn heirs(&self, cx: &Context, group: &Group) -> Vec<ShardId> {
+        let all = self.candidates(cx, group);
+        let is_heir = |shard: &ShardId| {
+            group.tenures.is_settled(cx.now)
+                && chooser::successor(cx.now, Reason::Balance(*shard), &group.tenures, &all)
+                    .is_some()
+        };
+        all.iter().map(|it| it.shard).filter(is_heir).collect()
+    }
+
+    fn candidates(&self, cx: &Context, group: &Group) -> SmallVec<[Candidate; 3]> {
+        let voters = || {
+            let followers = self.followers.iter();
+            followers
+                .filter(|it| it.member.is_new_voter() && group.placed.contains(&it.member.shard))
+        };
+        let count = voters().count() as u64;
+        let candidates = voters().zip(0..).filter_map(|(follower, place)| {
+            Some(Candidate {
+                is_ready: follower.condition(cx, group) == Condition::Current,
+                has_failed: self.tries.failed.is_some_and(|(id, _)| id == follower.member.id),
+                lot: (place == group.volume.0 % count).into(),
+                ..group.candidate(cx, &follower.member)?
+            })
+        });
+        candidates.collect()
     }
 
     pub fn is_transferring(&self) -> bool {
@@ -86,33 +132,17 @@ impl Target {
         cx: &mut Context,
         group: &mut Group,
         caller: Option<Caller>,
-        suits: impl Fn(&Member, &Peer) -> bool,
+        reason: Reason,
     ) -> bool {
-        if self.transfer.is_some() || cx.now < self.next_transfer {
+        if self.transfer.is_some() || self.tries.failed.is_some_and(|(_, next)| cx.now < next) {
             return false;
         }
-        let placed = group.placed;
-        let candidates = self.followers.iter().filter(|follower| {
-            let member = &follower.member;
-            member.is_new_voter()
-                && placed.contains(&member.shard)
-                && follower.condition(cx, group) == Condition::Current
-                && cx.peers.reach(member).is_some_and(|peer| suits(member, peer))
-        });
-        let mut candidates: Vec<_> = candidates.map(|follower| follower.member).collect();
-        let is_healthy = |member: &Member| {
-            cx.peers.reach(member).is_some_and(|it| it.verdict() == Verdict::Healthy)
-        };
-        if self.failed_transfers == 0 && candidates.iter().any(is_healthy) {
-            candidates.retain(is_healthy);
-        }
-        if candidates.is_empty() {
-            return false;
-        }
-        // Spreads the shard's volumes over the candidates, and tries another after each failure.
-        let to = &candidates[(group.volume.0 as usize + self.failed_transfers) % candidates.len()];
+        let chosen =
+            chooser::successor(cx.now, reason, &group.tenures, &self.candidates(cx, group));
+        let Some(&to) = chosen.and_then(|id| group.member(id)) else { return false };
+        tracing::debug!(volume = %group.volume, to = %to.shard, ?reason, "handing the target over");
         // It flushes the log and then its vote, each behind a flush that is under way.
-        let slowness = cx.peers.reach(to).map_or(Duration::ZERO, |peer| {
+        let slowness = cx.peers.reach(&to).map_or(Duration::ZERO, |peer| {
             4 * (Duration::from_micros(peer.health().flush_us.into()) + peer.round_trip())
         });
         let until = cx.now + ELECTION_TIME + slowness.min(SLOWNESS_MAX);
@@ -158,9 +188,8 @@ impl Target {
         let is_lost = |id| group.member(id).is_none_or(|member| cx.peers.reach(member).is_none());
         let expired =
             self.transfer.take_if(|it| it.until <= cx.now || (it.told.is_none() && is_lost(it.to)));
-        if expired.is_some() {
-            self.failed_transfers += 1;
-            self.next_transfer = cx.now + 3 * ELECTION_TIME;
+        if let Some(transfer) = &expired {
+            self.tries.failed = Some((transfer.to, cx.now + 3 * ELECTION_TIME));
         }
         if let Some(caller) = expired.and_then(|transfer| transfer.caller) {
             group.route_here(cx, caller);
@@ -171,12 +200,17 @@ impl Target {
     }
 }
 
-/// Whether only the hold-down keeps a full target from handing over, when writes have lacked room since
-/// then. No write is refused for that.
-pub(super) fn is_held_down(cx: &Context, group: &Group, since: Time) -> bool {
-    cx.now - since < URGENT_HOLD_DOWN
-        && cx.health().space != Space::Ample
+/// Whether a full target may soon have handed over, when writes have lacked room since then. No write is
+/// refused meanwhile. That allows for a few tries after the chooser's wait.
+pub(super) fn awaits_successor(cx: &Context, group: &Group, since: Time) -> bool {
+    cx.health().space != Space::Ample
+        && starved_for(cx, since) < ROOM_PATIENCE + STUCK_AFTER
         && others_have_room(cx, group)
+}
+
+/// How much of the time since then writes have lacked room on this shard itself.
+fn starved_for(cx: &Context, since: Time) -> Duration {
+    cx.now - since.max(cx.ample_at())
 }
 
 /// Whether those that have make a majority without us.
