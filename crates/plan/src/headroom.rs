@@ -9,6 +9,7 @@
 //! | --- | --- |
 //! | The delay has lasted | In all but [`SPARED`] of the last [`WINDOW`] reports, and in the latest. The taker has been quick in as many. So a glitch, a burst or a passing shortage moves nothing, and noise widens the gap that is needed |
 //! | The gap is wide | See [`GAP`]. So trouble that everyone has moves nothing |
+//! | The taker keeps up | See [`BEHIND`]. So an overload of all moves nothing, though some work theirs off sooner |
 //! | Steps are small | See [`STEP`]. Both shards then wait until their reports show the outcome |
 //! | Nothing goes back | A shard offers only followers that have not lately been the volume's target |
 
@@ -40,6 +41,10 @@ const SUDDEN: f64 = 3.0;
 const GAP_US: f64 = 1_000.0;
 /// A taker whose turns take this much of its time counts as twice as slow.
 const BUSY_PERCENT: u8 = 90;
+/// One that has fallen behind its VMs counts as this many times as slow as it was at its worst. That holds
+/// for three times as many reports as it was behind, up to [`BEHIND_REPORTS_MAX`].
+const BEHIND: f64 = 4.0;
+const BEHIND_REPORTS_MAX: usize = 60;
 /// The share of a shard's work that one step moves, if the giver's delay is twice the taker's. It grows with the gap.
 const STEP: f64 = 0.06;
 const STEP_MAX: f64 = 0.16;
@@ -75,6 +80,8 @@ struct Gauge {
     is_short: bool,
     /// The most work that it has kept up with ease since it last lacked headroom, if it ever has.
     ceiling: Option<f64>,
+    /// For how many more reports it counts as behind its VMs, and its longest delay while it was.
+    behind: Option<(usize, f64)>,
 }
 
 #[derive(Clone, Copy)]
@@ -179,6 +186,13 @@ impl Gauge {
             is_busy: strain.busy_percent >= BUSY_PERCENT,
         });
         self.samples.truncate(WINDOW);
+        let (reports, delay_us) = self.behind.unwrap_or_default();
+        self.behind = match strain.is_behind.0 {
+            true => {
+                Some((BEHIND_REPORTS_MAX.min(reports + 3), delay_us.max(strain.delay_us.into())))
+            }
+            false => (reports > 0).then(|| (reports - 1, delay_us)),
+        };
     }
 
     fn compare_with(&mut self, typical_us: f64) {
@@ -217,8 +231,9 @@ impl Gauge {
 
     fn as_taker(&self) -> Option<Taker> {
         let (delay_us, latest) = (self.at_most(|it| it.delay_us)?, self.samples[0]);
+        let delay_us = if latest.is_busy { 2.0 * delay_us } else { delay_us };
         Some(Taker {
-            delay_us: if latest.is_busy { 2.0 * delay_us } else { delay_us },
+            delay_us: self.behind.map_or(delay_us, |(_, worst_us)| delay_us.max(BEHIND * worst_us)),
             work: latest.work,
             taken: 0.0,
         })

@@ -48,6 +48,8 @@ pub struct Strain {
     pub delay_us: u32,
     /// The share of the time that its turns took.
     pub busy_percent: u8,
+    /// Most of its requests were of VMs that had long had a queue. So it has no headroom, whatever its delay.
+    pub is_behind: Since<22, bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

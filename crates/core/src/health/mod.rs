@@ -224,6 +224,7 @@ impl Monitor {
     /// A request has come from a VM that has had some waiting for this long.
     pub fn note_backlog(&mut self, backlog: Duration) {
         self.backlog = self.backlog.max(backlog);
+        self.strain.note_backlog(backlog);
     }
 
     /// A peer's heartbeats have had this gap by its own clock, and it now advertises this `latency`. Those

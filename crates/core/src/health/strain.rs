@@ -6,8 +6,10 @@
 
 use std::time::Duration;
 
-use baton_proto::Time;
 use baton_proto::activity::Strain;
+use baton_proto::{Since, Time};
+
+use crate::tuning::LASTING;
 
 #[derive(Default)]
 pub struct StrainMeter {
@@ -18,6 +20,8 @@ pub struct StrainMeter {
     /// The targets' waits have a geometric mean, so that one stuck volume does not speak for the shard.
     requests: u64,
     log_waits: f64,
+    /// The requests whose VMs had a lasting queue.
+    backlogged: u64,
 }
 
 impl StrainMeter {
@@ -29,6 +33,11 @@ impl StrainMeter {
         self.busy += busy;
     }
 
+    /// A request has come from a VM that has had some waiting for this long.
+    pub fn note_backlog(&mut self, backlog: Duration) {
+        self.backlogged += u64::from(backlog >= LASTING);
+    }
+
     /// A target has held so many requests for this long, on average.
     pub fn note_served(&mut self, requests: u32, wait: Duration) {
         self.requests += u64::from(requests);
@@ -37,12 +46,14 @@ impl StrainMeter {
 
     /// The means since the last call, if anything has been measured.
     pub fn take(&mut self, now: Time) -> Option<Strain> {
-        let Self { heartbeats, delay, elapsed, busy, requests, log_waits } = std::mem::take(self);
+        let Self { heartbeats, delay, elapsed, busy, requests, log_waits, backlogged } =
+            std::mem::take(self);
         let wait_us = (log_waits / requests.max(1) as f64).exp();
         Some(Strain {
             until: now,
             delay_us: wait_us.max(delay.checked_div(heartbeats)?.as_micros() as f64) as u32,
             busy_percent: (100.0 * busy.div_duration_f32(elapsed)).min(100.0) as u8,
+            is_behind: Since(4 * backlogged > 3 * requests),
         })
     }
 }

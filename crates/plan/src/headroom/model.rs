@@ -182,10 +182,12 @@ impl Model {
             }
         }
         let mut activities = vec![Activity::default(); NODES];
+        let mut backlogged = [0.0; NODES];
         for (id, volume) in (0..).map(VolumeId).zip(&mut self.volumes) {
             let [target, followers @ ..] = volume.nodes;
             let requests = wanted(volume) * shares[target];
             volume.backlog -= requests;
+            backlogged[target] += if volume.backlog >= volume.iops { requests } else { 0.0 };
             let (writes, bytes) = (WRITE_SHARE * requests, volume.request_bytes);
             let logged = Busy {
                 volume: id,
@@ -211,7 +213,8 @@ impl Model {
                 * self.noise.powf(self.random.random_range(-1.0..1.0)))
                 as u32;
             let busy_percent = (100.0 * load.min(1.0)) as u8;
-            activity.strain.0 = Some(Strain { until: self.now, delay_us, busy_percent });
+            let is_behind = Since(backlogged[index] > 0.75 * activity.requests as f64);
+            activity.strain.0 = Some(Strain { until: self.now, delay_us, busy_percent, is_behind });
             let room = Account::new(1 << 40, 0);
             let state = ShardState {
                 load: Load { unwell: node.is_unwell, room, ..Load::default() },

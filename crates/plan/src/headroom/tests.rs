@@ -168,6 +168,20 @@ fn an_even_load_moves_nothing_be_it_light_heavy_or_too_much() {
     });
 }
 
+/// T890.
+#[test]
+fn an_overload_of_all_moves_nothing_though_some_work_it_off_sooner() {
+    tell(|model| {
+        (0..NODES).step_by(7).for_each(|node| model.nodes[node].capacity *= 0.85);
+        model.offer(2.0);
+        model.run(10);
+        model.offer(0.55);
+        model.run(60);
+        require!(!model.has_backlog(), "some VMs are still behind");
+        stay(model)
+    });
+}
+
 #[test]
 fn a_glitch_and_the_rush_after_it_move_nothing() {
     tell(|model| {

@@ -179,7 +179,7 @@ impl Model {
         for (shard, activity) in &mut activities {
             let is_queued = activity.work() > self.nodes[&shard.node.0].work_max;
             let delay_us = if is_queued { 5000 } else { 500 };
-            activity.strain.0 = Some(Strain { until: self.now, delay_us, busy_percent: 0 });
+            activity.strain.0 = Some(Strain { until: self.now, delay_us, ..Strain::default() });
         }
         activities
     }
