@@ -61,7 +61,7 @@ Once most of it is done with, the rest is copied to a second side, and one store
 
 The record is only a copy. So the agent can give it up at any moment, and make another later. It does so for a handover, whose parcel is still 0.4.0's, and for a loan to a resizer.
 
-Part of a long write may have landed, and been overwritten by a later one. To replay it whole would undo that. So a write is not acknowledged before each earlier one that it overlaps.
+Part of a long write may have landed, and been overwritten by a later one. To replay it whole would undo that. So a write is not acknowledged before each earlier one that it overlaps. One from another connection [waits before it begins](bugs/L1301-a-replay-undoes-another-connections-write.md).
 A replayed write that meets the fence may have landed in its first life, and gets EIO instead of EPERM. A client that has hung up is not replayed. Nor is a record after eight replays with no answer, since its request may be what ends the agents.
 
 ### If the holder is killed

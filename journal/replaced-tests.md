@@ -1711,6 +1711,11 @@ These took a crash of the agent as the way to close a guest's connection, which 
 | `a_replica_that_missed_a_reverts_reservation_goes_by_the_size_in_its_entry` | Its store now has ample memory, since its figures are of blocks, and a size now includes [the price of rows](row-price.md). No assertion has changed. | Model-reviewed: weaker, and [since tightened](#a-second-reading-of-the-changes-since-a19f3874). |
 | `a_node_that_is_down_during_a_sparse_revert_reserves_only_what_that_needs` | It wrote 4 KiB in each MiB, which counted as 64 KiB. It now writes 64 KiB, so that its limits stand. | Model-reviewed: weaker, and [since tightened](#a-second-reading-of-the-changes-since-a19f3874). |
 
+## A write behind another connection's (L1301)
+
+The case `replay_undoes_another_connections_write` demanded that the second write be acknowledged while the first was under way, which is the cause of the bug. It now sends that write aside, and fails as before if it was acknowledged and is lost.
+`a_record_is_not_whole_while_a_replay_would_undo_a_rivals_write` tested the earlier fix. The same assertions now hold for the record of the write that waits.
+
 ## A second reading of the changes since a19f3874
 
 It found the entries from [Connections that last](#connections-that-last) on as strict, but for those below. These two had no entry:

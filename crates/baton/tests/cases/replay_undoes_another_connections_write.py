@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""A guest's long zeroing is under way. A second connection to the export reads zeros in its first block, overwrites
-that, and reads it back. The agent crashes, and the next one replays the whole zeroing. With `control` it is
-reloaded."""
+"""A guest's long zeroing is under way. A second connection to the export reads zeros in its first block, and
+overwrites that. The agent crashes, and the next one replays the whole zeroing. With `control` it is reloaded."""
 
 import os
+import threading
 import time
 
 from rigs.qemu import Qemu
@@ -23,9 +23,11 @@ q.io("aio_write -z 0 32M")
 while d.read(0, 4096)[0] != 0:
     time.sleep(0.05)
 say("the second connection reads the guest's zeros")
-must(d.write(0, b"\2" * 4096) == 0 and d.read(0, 4096)[0] == 2, "overwrite")
-say("it has overwritten them, and read its own data back")
+answers = []
+threading.Thread(target=lambda: answers.append(d.write(0, b"\2" * 4096)), daemon=True).start()
+time.sleep(1)
 must(q.said().count("wrote") == 1, "the zeroing had ended")
+say("it has sent an overwrite, which has the answers", answers)
 if CONTROL:
     must(not c.cli("host", "restart", "--config", c.p["h1"]["argv"][-1])[0], "restart")
 else:
@@ -38,6 +40,6 @@ for _ in range(300):
 time.sleep(2)
 got = Disk(uri).read(0, 4096)[0]
 say(repr(q.said()[-120:]), "block 0 has", got)
-if got != 2:
+if answers == [0] and got != 2:
     wrong("block 0 read as 1, 0, then 2 (acknowledged), and now 0 again: one zeroing has landed twice")
 os._exit(0)

@@ -59,10 +59,10 @@ impl Client {
         self.lasting.as_ref().is_some_and(|it| it.record.must_wait(request))
     }
 
-    /// See [`Record::note_rival`]. A device gains nothing by it, since the kernel would resend those requests.
-    pub fn note_rival(&mut self, write: &Request) {
+    /// See [`Record::note_waiting`]. A device's requests are replayed last instead, since the kernel would resend them.
+    pub fn note_waiting(&mut self, write: &Request) {
         if let Some(lasting) = self.lasting.as_mut().filter(|_| !self.is_device) {
-            lasting.record.note_rival(write);
+            lasting.record.note_waiting(write);
         }
     }
 
@@ -97,16 +97,17 @@ impl Client {
         Ok(Some((this, input)))
     }
 
-    /// The earlier agent had room for all but the last `unread_bytes_max`, so only those may wait for some.
+    /// It takes all but the last `unread_bytes_max`, whether the agent has room or not.
     pub fn replay(
         &mut self,
         mut input: &[u8],
         unread_bytes_max: usize,
         intake: &mut impl Intake,
     ) -> Result<(), ClientError> {
-        while input.len() > unread_bytes_max && !self.is_leaving {
-            self.take_message(&mut input, &[], intake)?;
-        }
+        while input.len() > unread_bytes_max
+            && !self.is_leaving
+            && self.take_message(&mut input, &[], intake)?
+        {}
         if !self.is_leaving {
             (self.unread, self.is_held_up) = (input.to_vec(), !input.is_empty());
         }

@@ -67,7 +67,7 @@ impl Frontend {
                 .filter(|(_, it)| it.loan != Some(Loan::Lent) && it.resends.is_none())
                 .map(|(token, it)| (token.0, it.save(descriptors)))
                 .collect(),
-            requests: self.requests.clone(),
+            requests: self.requests.to_saved(),
         }
     }
 
@@ -100,6 +100,7 @@ impl Frontend {
                 client.restore_unanswered(request);
             }
         }
+        self.restore_overlaps();
         Ok(())
     }
 }

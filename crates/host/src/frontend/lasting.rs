@@ -7,7 +7,7 @@ use baton_proto::Time;
 use mio::Token;
 use tracing::{info, warn};
 
-use super::{Frontend, Pending, READ_BYTES, ToAgent};
+use super::{Frontend, READ_BYTES, ToAgent};
 use crate::client::{Client, Loan, Resends, SETTLING_TIME};
 use crate::devices;
 use crate::lasting::Connection;
@@ -17,7 +17,9 @@ pub const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Frontend {
     /// Call it once the exports are open, and before any client has been read from.
-    pub fn recover(&mut self, now: Time, agent: &mut Agent, connections: Vec<Connection>) {
+    pub fn recover(&mut self, now: Time, agent: &mut Agent, mut connections: Vec<Connection>) {
+        // Only a device's write can have waited for another connection's, so all of the others' go first.
+        connections.sort_by_key(Connection::is_device);
         for connection in connections {
             let token = self.next_token();
             let holder = self.holder.as_ref().expect("they came from it");
@@ -32,7 +34,10 @@ impl Frontend {
             let mut client = client.sharing(&door.shared);
             client.terms_mut().expect("it has a disk").size_bytes = disk.size_bytes;
             let intake = ToAgent::new(agent, &mut self.requests, now, token, &client);
-            if intake.feed(&mut client, |it, intake| it.replay(&input, READ_BYTES, intake)).is_ok()
+            let unread_bytes_max = if client.is_device { READ_BYTES } else { 0 };
+            if intake
+                .feed(&mut client, |it, intake| it.replay(&input, unread_bytes_max, intake))
+                .is_ok()
             {
                 info!(%generation, disk = disk.name, "going on with a connection from before a crash");
                 door.clients.push(token);
@@ -91,20 +96,6 @@ impl Frontend {
             && let Err(error) = client.start_lasting(holder, &export)
         {
             warn!(generation = %client.generation, %error, "a crash would close a client's connection");
-        }
-    }
-
-    /// Call it before a write is answered, so that no replay on another connection to its disk undoes it.
-    pub(super) fn tell_rivals_of(&mut self, write: &Pending) {
-        if self.clients.get(&write.client).is_some_and(|it| it.is_alone) {
-            return;
-        }
-        let Some(door) = self.doors.get(&write.key.generation) else { return };
-        for token in door.clients.iter().filter(|it| **it != write.client) {
-            let rival = self.clients.get_mut(token);
-            if let Some(rival) = rival.filter(|it| it.volume() == Some(write.key.volume)) {
-                rival.note_rival(&write.request);
-            }
         }
     }
 

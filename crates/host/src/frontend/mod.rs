@@ -4,6 +4,7 @@
 mod handover;
 mod lasting;
 mod loans;
+mod overlaps;
 mod rivals;
 mod room;
 mod roomless;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use tracing::{debug, warn};
 
 pub use self::handover::Saved;
+use self::overlaps::Overlaps;
 use self::rivals::Rivals;
 use self::roomless::Roomless;
 use crate::client::{Client, ClientError, Intake, Refusal, Shared};
@@ -99,6 +101,8 @@ struct Requests {
     /// A destination's writes that wait for the source to let go. They end with their client, since
     /// the source may have gone on and written newer data.
     unreleased: Vec<u64>,
+    #[serde(skip)]
+    overlaps: Overlaps,
 }
 
 impl Pending {
@@ -112,15 +116,27 @@ impl Pending {
 }
 
 impl Requests {
-    /// `io` is an error if the agent is not to see it.
-    fn submit(&mut self, agent: &mut Agent, pending: Pending, io: Result<Io, Errno>) {
+    /// `io` is an error if the agent is not to see it. `is_lasting` is said of its connection.
+    fn submit(
+        &mut self,
+        agent: &mut Agent,
+        pending: Pending,
+        io: Result<Io, Errno>,
+        is_lasting: bool,
+    ) {
         self.last_id += 1;
         let (id, Pending { key, received_at, .. }) = (self.last_id, &pending);
-        let is_held = pending.request.command.changes_data() && agent.is_held(key.generation);
+        let is_write = pending.request.command.changes_data();
+        let is_held = is_write && agent.is_held(key.generation);
         if is_held {
             self.unreleased.push(id);
         }
         match io {
+            Ok(io) if is_write && !Backend::owns(pending.client) => {
+                if let Some(io) = self.overlaps.admit(id, &pending, is_lasting, io) {
+                    agent.submit(*received_at, id, *key, io);
+                }
+            }
             Ok(io) => agent.submit(*received_at, id, *key, io),
             Err(errno) => self.refused.push((id, errno)),
         }
@@ -128,6 +144,10 @@ impl Requests {
             agent.keep_held(*key, id);
         }
         self.pending.insert(id, pending);
+    }
+
+    fn has_room(&self, agent: &Agent, key: DiskKey) -> bool {
+        agent.accepts(key) && self.overlaps.has_room(key)
     }
 }
 
@@ -302,6 +322,7 @@ impl Frontend {
     pub fn can_receive(&self, agent: &Agent) -> bool {
         self.with_input.iter().any(|&token| self.may_proceed(token, agent))
             || self.vhost_user.can_receive(agent)
+            || self.has_writes_to_admit()
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -311,6 +332,7 @@ impl Frontend {
 
     /// Gives each client that has input one turn.
     pub fn receive(&mut self, now: Time, agent: &mut Agent, scratch: &mut [u8]) {
+        self.admit_waiting_writes(now, agent);
         if now >= self.timers_at() {
             self.handle_timers(now, agent);
         }
@@ -322,6 +344,7 @@ impl Frontend {
         }
         with_input.retain(|&token| self.receive_from(token, now, agent, scratch));
         self.with_input = with_input;
+        self.admit_waiting_writes(now, agent);
         self.watch_crowds(now);
         self.receive_from_rings(now, agent);
         if !self.requests.unreleased.is_empty() {
@@ -360,7 +383,7 @@ impl Frontend {
                     is_from_vm: true,
                     again: None,
                 };
-                self.requests.submit(agent, pending, Ok(io));
+                self.requests.submit(agent, pending, Ok(io), false);
             },
         );
     }
@@ -415,6 +438,7 @@ impl Frontend {
         let has_left = |it: &Client| it.has_hung_up() || it.has_end_unread();
         self.clients.retain(|_, it| it.generation != generation || !has_left(it));
         self.vhost_user.drop_ended(generation);
+        self.admit_waiting_writes(now, agent);
         self.cancel_orphans(now, agent);
         agent.release(now, generation);
     }
@@ -602,7 +626,7 @@ impl Frontend {
         let rivals =
             || Rivals::of(token, client.is_gone(), &self.doors[&generation].clients, &self.clients);
         client.may_proceed(|volume| {
-            agent.accepts(DiskKey { volume, generation })
+            self.requests.has_room(agent, DiskKey { volume, generation })
                 && (client.is_alone || !rivals().is_known_to_go_first(volume))
         })
     }
@@ -623,7 +647,7 @@ impl Frontend {
         self.wake_followers(now, id);
         let Some(pending) = self.requests.pending.remove(&id) else { return };
         if pending.request.command.changes_data() {
-            self.tell_rivals_of(&pending);
+            self.requests.overlaps.note_answered(id, pending.key);
         }
         let mut latency = now - pending.received_at;
         self.metrics.observe(&pending.request, result.as_ref().err().copied(), latency);
@@ -741,6 +765,7 @@ impl Frontend {
         });
         let is_kept = |key: DiskKey| key.generation != generation || find(key.volume).is_some();
         self.requests.pending.retain(|_, pending| is_kept(pending.key));
+        self.requests.overlaps.retain(is_kept);
         self.meters.retain(is_kept);
     }
 
@@ -760,6 +785,9 @@ struct ToAgent<'a> {
     generation: Generation,
     token: Token,
     is_device: bool,
+    is_lasting: bool,
+    /// Those that wait for writes that they overlap.
+    waiting: Vec<Request>,
 }
 
 impl<'a> ToAgent<'a> {
@@ -780,6 +808,8 @@ impl<'a> ToAgent<'a> {
             generation,
             token,
             is_device,
+            is_lasting: client.is_lasting(),
+            waiting: Vec::new(),
         }
     }
 
@@ -796,6 +826,7 @@ impl<'a> ToAgent<'a> {
 
     fn feed<T>(mut self, client: &mut Client, hand: impl FnOnce(&mut Client, &mut Self) -> T) -> T {
         let result = hand(client, &mut self);
+        self.waiting.iter().for_each(|it| client.note_waiting(it));
         if self.has_written {
             client.shared.written_at.set(self.now);
         }
@@ -805,7 +836,7 @@ impl<'a> ToAgent<'a> {
 
 impl Intake for ToAgent<'_> {
     fn has_room(&self, volume: VolumeId) -> bool {
-        self.agent.accepts(DiskKey { volume, generation: self.generation })
+        self.requests.has_room(self.agent, DiskKey { volume, generation: self.generation })
             && !self.rivals.as_ref().is_some_and(|rivals| rivals.goes_first(volume))
     }
 
@@ -815,6 +846,8 @@ impl Intake for ToAgent<'_> {
         let again = self.is_device.then(|| data.clone());
         let pending = Pending { client: self.token, key, request, received_at, is_from_vm, again };
         self.has_written |= request.command.changes_data();
-        self.requests.submit(self.agent, pending, terms.io(&request, data));
+        self.requests.submit(self.agent, pending, terms.io(&request, data), self.is_lasting);
+        self.waiting
+            .extend(self.requests.overlaps.is_waiting(self.requests.last_id).then_some(request));
     }
 }

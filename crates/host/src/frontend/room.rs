@@ -52,7 +52,7 @@ impl Frontend {
         due.into_iter().for_each(|id| self.retry(now, id, agent));
     }
 
-    /// The same client's other unanswered requests that change some of the same bytes.
+    /// The same client's other unanswered requests that change some of the same bytes, and have been tried.
     fn colliding(&self, id: u64) -> impl Iterator<Item = u64> {
         let all = &self.requests.pending;
         all.get(&id).into_iter().flat_map(move |own| {
@@ -60,7 +60,9 @@ impl Frontend {
                 it.client == own.client && it.request.collides_with(&own.request)
             };
             all.iter()
-                .filter(move |(other, it)| **other != id && collides(it))
+                .filter(move |(other, it)| {
+                    **other != id && collides(it) && !self.requests.overlaps.is_waiting(**other)
+                })
                 .map(|(other, _)| *other)
         })
     }

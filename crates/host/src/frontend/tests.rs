@@ -274,3 +274,51 @@ fn a_write_that_is_held_behind_another_has_that_one_tried_at_once() {
     frontend.receive(Time(0), agent, &mut [0; READ_BYTES]);
     assert_eq!(frontend.requests.held, [2]);
 }
+
+/// The ids of the requests that the agent has.
+fn given(host: &Host) -> Vec<u64> {
+    let Requests { pending, last_id, overlaps, .. } = &host.frontend.requests;
+    (1..=*last_id).filter(|id| pending.contains_key(id) && !overlaps.is_waiting(*id)).collect()
+}
+
+/// L1301.
+#[test]
+fn a_write_waits_for_another_connections_of_the_same_bytes_even_through_a_handover() {
+    for has_devices in [false, true] {
+        let mut old = Host::new();
+        old.frontend.has_devices = has_devices;
+        let clients = [old.connect(), old.connect()];
+        for mut client in [&clients[0], &clients[1], &clients[1]] {
+            client.write_all(&write(NEW_BYTES)).unwrap();
+            old.turn(|| {});
+        }
+        assert_eq!(given(&old), [1]);
+
+        let (mut host, mut outgoing) = (Host::new(), Outgoing::default());
+        let saved = old.frontend.save(&mut outgoing);
+        let (saved, mut incoming) = open(Parcel::pack(&saved, &outgoing).unwrap()).unwrap();
+        host.agent.take_over(old.agent.hand_over());
+        host.frontend.restore(saved, &mut incoming).unwrap();
+        host.turn(|| {});
+        assert_eq!(given(&host), [1]);
+        for id in [1, 2] {
+            host.frontend.finish(Time(0), id, Ok(Completion::Ok));
+            assert!(host.frontend.can_receive(&host.agent));
+            host.turn(|| {});
+            assert_eq!(given(&host), [id + 1]);
+        }
+    }
+}
+
+#[test]
+fn a_write_that_waits_for_another_connections_goes_to_the_agent_as_its_client_leaves() {
+    let mut host = Host::new();
+    let clients = [host.connect(), host.connect()];
+    for mut client in &clients {
+        client.write_all(&write(NEW_BYTES)).unwrap();
+        host.turn(|| {});
+    }
+    (&clients[1]).write_all(DISCONNECT).unwrap();
+    host.turn(|| {});
+    assert_eq!(given(&host), [1, 2]);
+}

@@ -38,6 +38,12 @@ enum Order {
     LookAtLine,
 }
 
+impl Connection {
+    pub fn is_device(&self) -> bool {
+        record::Flags::of(&self.record).is_device
+    }
+}
+
 /// The agent's end. A thread does the talking, and starts a holder whenever one is needed.
 pub struct Holder(Rc<Sender<Order>>);
 

@@ -122,8 +122,8 @@ fn in_order(store: impl FnOnce()) {
 struct Entry {
     request: Request,
     at: usize,
-    /// Another connection's write of the same bytes has been answered meanwhile.
-    is_overtaken: bool,
+    /// For another connection's write of the same bytes.
+    has_waited: bool,
 }
 
 impl Entry {
@@ -320,11 +320,11 @@ impl Record {
         earlier.any(|it| it.collides_with(request)) && self.position(request).is_some()
     }
 
-    /// Call it before another connection's write is answered. A replay of the requests that overlap it would undo
-    /// it, so the record is not whole until those are answered.
-    pub fn note_rival(&mut self, write: &Request) {
-        for entry in self.entries.iter_mut().filter(|it| it.request.collides_with(write)) {
-            entry.is_overtaken = true;
+    /// The write waits for another connection's. A successor could replay it first, and that one would then undo it.
+    /// So the record is not whole until it is answered.
+    pub fn note_waiting(&mut self, write: &Request) {
+        if let Some(entry) = self.entries.iter_mut().find(|it| it.request == *write) {
+            entry.has_waited = true;
             in_order(|| self.memory.head().is_whole.store(0, Relaxed));
         }
     }
@@ -348,7 +348,7 @@ impl Record {
                 let input = self.area(Way::Input);
                 in_order(|| input[entry.at] = ANSWERED);
                 self.answered_bytes += entry.bytes();
-                if entry.is_overtaken {
+                if entry.has_waited {
                     self.review_wholeness();
                 }
             }
@@ -360,7 +360,7 @@ impl Record {
     }
 
     fn review_wholeness(&self) {
-        let is_whole = self.unrecorded == 0 && !self.entries.iter().any(|it| it.is_overtaken);
+        let is_whole = self.unrecorded == 0 && !self.entries.iter().any(|it| it.has_waited);
         in_order(|| self.memory.head().is_whole.store(is_whole.into(), Relaxed));
     }
 
@@ -443,7 +443,7 @@ impl Record {
                 header[0] = Request::FIRST_BYTE;
             }
             let Ok(Some(request)) = decode_request(&header) else { return };
-            let entry = Entry { request, at, is_overtaken: false };
+            let entry = Entry { request, at, has_waited: false };
             self.parsed += entry.bytes();
             self.entries.extend((!is_answered).then_some(entry));
         }

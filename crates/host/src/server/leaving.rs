@@ -50,7 +50,10 @@ impl Server {
         let is_ready = !is_busy
             && (self.libvirt.pause() && !self.exports.is_resizing_a_device()
                 || now - leaving.calm_since >= PEER_WAIT_MAX);
-        if self.agent.has_events() || (!is_ready && now - leaving.since < YIELD_WAIT_MAX) {
+        if self.agent.has_events()
+            || self.frontend.has_writes_left_waiting()
+            || (!is_ready && now - leaving.since < YIELD_WAIT_MAX)
+        {
             self.leaving = Some(leaving);
             return;
         }

@@ -165,6 +165,50 @@ fn a_write_is_not_acknowledged_before_an_earlier_one_that_it_overlaps() {
     await_holder(&cluster, 0);
 }
 
+/// Returns a client whose zeroing has cleared the disk's first block, and will take seconds more, and another client.
+fn begin_slow_zeroing(cluster: &TestCluster, uri: &str) -> (UnixStream, Client) {
+    let (mut zeroing, mut other) = (connect(uri), Client::connect(uri).unwrap());
+    other.write(0, &vec![1; 4 * MIB as usize]).unwrap();
+    cluster.baton("volume limit disk --bandwidth 1M").ok();
+    zeroing.write_all(&slow_zeroing()).unwrap();
+    wait_until("it had begun", || other.read(0, 512).unwrap()[0] == 0);
+    (zeroing, other)
+}
+
+/// It has the flag `NO_HOLE`.
+fn slow_zeroing() -> Vec<u8> {
+    let mut zeroing = request(Command::WriteZeroes, 1, 0, 4 * MIB).to_vec();
+    zeroing[5] = 2;
+    zeroing
+}
+
+/// L1301.
+#[test]
+fn a_write_is_not_acknowledged_while_another_connections_could_land_on_it_again() {
+    let cluster = TestCluster::start();
+    let uri = cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    let (mut zeroing, mut other) = begin_slow_zeroing(&cluster, &uri);
+    other.write(0, &[2; 4096]).unwrap();
+    zeroing.set_nonblocking(true).unwrap();
+    assert!(zeroing.read(&mut [0; REPLY_BYTES]).is_ok(), "its client would send it again");
+}
+
+/// The client does what a QEMU with a `reconnect-delay` does.
+#[test]
+fn a_write_that_its_client_sends_again_after_a_crash_does_not_land_on_a_later_one() {
+    baton_known_bug::known_bug!("L1301" fails with "has landed twice");
+    let cluster = TestCluster::start();
+    let uri = cluster.api.vm("vm", "h1", &["disk"], GIB).exports["disk"].clone();
+    let _clients = begin_slow_zeroing(&cluster, &uri);
+    crash(&cluster);
+    cluster.baton("volume limit disk --bandwidth 0").ok();
+    let (mut other, mut again) = (Client::connect(&uri).unwrap(), connect(&uri));
+    other.write(0, &[2; 4096]).unwrap();
+    again.write_all(&slow_zeroing()).unwrap();
+    assert_answered(&mut again, 1);
+    assert!(other.read(0, 512).unwrap()[0] == 2, "the zeroing has landed twice");
+}
+
 #[test]
 fn a_replayed_write_that_meets_the_fence_may_have_landed_and_says_so() {
     let (cluster, uri) = start();

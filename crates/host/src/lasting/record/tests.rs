@@ -143,13 +143,11 @@ fn a_record_is_whole_only_between_its_last_unrecorded_answer_and_its_drop() {
 
 /// L1301.
 #[test]
-fn a_record_is_not_whole_while_a_replay_would_undo_a_rivals_write() {
+fn a_record_is_not_whole_while_one_of_its_writes_waits_for_another_connections() {
     let writes = [write(1, 0, 512), write(2, 512, 512), write(3, 1024, 512)];
     let (mut record, file, requests) = with_requests(&writes, 0);
-    let rival = |offset, length| decode_request(&write(9, offset, length)).unwrap().unwrap();
-    record.note_rival(&rival(1536, 512));
     assert!(Flags::of(&file).is_whole);
-    record.note_rival(&rival(0, 1024));
+    requests[..2].iter().for_each(|it| record.note_waiting(it));
     for request in &requests[..2] {
         assert!(!Flags::of(&file).is_whole && Record::recover(&file).is_none());
         record.answer(request, 0, |_| {});
