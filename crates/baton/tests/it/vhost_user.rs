@@ -250,6 +250,29 @@ fn a_held_write_is_handed_back_at_once_and_ends_with_its_guest() {
     assert_eq!((source.guest.poll(0), arrived.read(0)), (None, 2));
 }
 
+/// W1101. A long zeroing is repeated from its start.
+#[test]
+fn a_write_that_is_repeated_does_not_land_on_another_queues_later_one() {
+    let cluster = TestCluster::start();
+    let socket = attach(&cluster, "db");
+    let mut vm = Vm::boot(&socket);
+    for block in 0..64 {
+        vm.ask(0, Request::Write { offset: block << 16, data: &[1; 1 << 16] }).unwrap();
+    }
+    cluster.baton("volume limit db --bandwidth 1M").ok();
+    // Its queue is the last to be started.
+    vm.guest.submit(1, 1, Request::WriteZeroes { offset: 0, length: 4 << 20 });
+    let first_block = |vm: &mut Vm| vm.ask(0, Request::Read { offset: 0, length: 512 }).unwrap()[0];
+    wait_until("it had begun", || first_block(&mut vm) == 0);
+    vm.submit_write(2, 0, 2);
+    vm.device.stop(&vm.guest).unwrap();
+    cluster.baton("volume limit db --bandwidth 0").ok();
+
+    let mut vm = Vm::resume(vm.guest, &socket);
+    assert_eq!([0, 1].map(|queue| vm.answer(queue).result.is_ok()), [true; 2]);
+    assert_eq!(vm.read(0), 2, "the zeroing has landed on it");
+}
+
 /// W730. A write of part of a block is sent only once the rest has been read, so a read could pass it.
 #[test]
 fn a_guest_that_resets_its_disk_reads_what_its_stalled_writes_leave() {

@@ -13,6 +13,7 @@ use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRE
 use virtio_queue::desc::split::Descriptor;
 use vm_memory::{Address, Bytes, GuestAddress, GuestMemory, Permissions};
 
+use super::claims::Span;
 use super::memory::Access;
 
 /// It has no cache to flush, since each write is durable when it is answered.
@@ -95,7 +96,7 @@ pub struct Reply {
     data: Segments,
     status: GuestAddress,
     /// The length that `data` had at first.
-    room_bytes: usize,
+    pub room_bytes: usize,
 }
 
 /// Pieces of the guest's memory that are read or written as one stream. None is empty.
@@ -150,6 +151,18 @@ fn read_work(mut sent: Segments, memory: Access) -> Option<Work> {
         }
         _ => return Some(Work::Refused(Status::Unsupported)),
     }))
+}
+
+impl Work {
+    /// The bytes that it changes.
+    pub fn span(&self) -> Span {
+        let (offset, length) = match self {
+            Self::Io(Task::Write { offset, data }) => (*offset, data.bytes_left() as u64),
+            Self::Io(Task::Whole(Io::Zero { offset, length, .. })) => (*offset, *length),
+            _ => (0, 0),
+        };
+        offset..offset.saturating_add(length)
+    }
 }
 
 impl Task {

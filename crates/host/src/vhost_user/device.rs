@@ -31,7 +31,7 @@ use super::protocol::{Effect, Message, Role, Settings};
 use super::redial::Redial;
 use super::relay::Packet;
 use super::ring::{Next, Place, Ring};
-use super::{Fault, interrupt, size_note};
+use super::{Fault, interrupt, ring_count, size_note};
 use crate::nbd::Errno;
 
 /// Each start of a ring has this many bits of cookies to itself.
@@ -50,6 +50,9 @@ pub struct Device {
     memory: Memory,
     /// Those that run.
     rings: Vec<Option<Ring>>,
+    /// How many the guest uses, and whether all of those run.
+    ring_count: usize,
+    has_all_rings: bool,
     starts: u64,
     /// The ring that goes first, when there is room for only some requests.
     next_ring: usize,
@@ -87,6 +90,8 @@ impl Device {
             description,
             memory,
             rings,
+            ring_count: 0,
+            has_all_rings: false,
             starts,
             next_ring,
             is_torn,
@@ -142,7 +147,7 @@ impl Device {
             Effect::NewCall(index) => {
                 self.ring_mut(index).into_iter().for_each(Ring::interrupt_again)
             }
-            Effect::Disable(index) => self.note_size(index)?,
+            Effect::Disable(index) => self.leave_notes(index)?,
             Effect::Stop(index) => payload = Some(self.stop(index)?),
         }
         self.follow_settings()?;
@@ -181,14 +186,17 @@ impl Device {
     /// Looks at one ring that has input, each in turn. Returns its index, and its request with that one's cookie.
     pub fn take(&mut self) -> Result<Option<(usize, u64, Io)>, Fault> {
         let may_write = self.may_write()?;
-        let Self { rings, memory, description, next_ring, .. } = self;
+        let Self { rings, memory, description, next_ring, has_all_rings, .. } = self;
         let mut turns = (*next_ring..rings.len()).chain(0..*next_ring);
         let index = turns.find(|&it| rings[it].as_ref().is_some_and(Ring::has_input));
-        let Some((index, Some(ring))) = index.map(|it| (it, &mut rings[it])) else {
+        let Some((index, Some(mut ring))) = index.map(|it| (it, rings[it].take())) else {
             return Ok(None);
         };
         *next_ring = index + 1;
-        match memory.access(|it| ring.take(&description.serial, may_write, it))? {
+        let others = has_all_rings.then_some(&rings[..]);
+        let next = memory.access(|it| ring.take(&description.serial, may_write, others, it));
+        rings[index] = Some(ring);
+        match next? {
             Next::Request(cookie, io) => return Ok(Some((index, cookie, io))),
             Next::Broken => {
                 warn!(disk = ?self.disk(), index, "a guest has broken a ring: halting that")
@@ -244,7 +252,11 @@ impl Device {
 
     /// Tells the guest of what is done.
     pub fn report(&mut self) -> Result<(), Fault> {
-        if self.owes_flags && self.rings.iter().flatten().any(Ring::has_report) {
+        let has_report = self.rings.iter().flatten().any(Ring::has_report);
+        if has_report {
+            self.rings.iter_mut().flatten().for_each(Ring::look_again);
+        }
+        if self.owes_flags && has_report {
             self.owes_flags = false;
             let places = self.rings.iter().flatten().map(Ring::place);
             self.memory.access(|memory| places.for_each(|it| it.set_flagged(true, memory)))?;
@@ -263,7 +275,7 @@ impl Device {
     /// Hands back all that is not reported. QEMU reads the log once it has stopped every ring.
     fn stop(&mut self, index: usize) -> Result<Vec<u8>, Fault> {
         self.report()?;
-        self.note_size(index)?;
+        self.leave_notes(index)?;
         let (place, has_flagged) = (self.settings.place(index), self.settings.has_flagged);
         let base = self.memory.access(|memory| {
             place.filter(|_| has_flagged).into_iter().for_each(|it| it.set_flagged(false, memory));
@@ -276,12 +288,14 @@ impl Device {
     }
 
     /// For a ring that is about to run no more.
-    fn note_size(&self, index: usize) -> Result<(), Fault> {
-        let ring = self.rings.get(index).and_then(Option::as_ref);
-        let Some((ring, bytes)) = ring.zip(self.settings.guest_bytes()) else { return Ok(()) };
+    fn leave_notes(&self, index: usize) -> Result<(), Fault> {
+        let Some(Some(ring)) = self.rings.get(index) else { return Ok(()) };
         self.memory.access(|memory| {
             if ring.is_intact(memory) {
-                size_note::write(ring.place(), bytes, memory);
+                ring_count::note(ring.place(), self.ring_count, memory);
+                self.settings
+                    .guest_bytes()
+                    .and_then(|it| size_note::write(ring.place(), it, memory));
             }
         })
     }
@@ -298,6 +312,7 @@ impl Device {
         self.owes_flags = is_logging && self.may_be_paused()?;
         // A message may have started the rings in order, or anew.
         self.may_write()?;
+        let mut noted_count = 0;
         for (ring, place) in self.rings.iter_mut().zip(&wanted) {
             self.memory.access(|memory| {
                 let size_bytes = self.description.size_bytes;
@@ -309,11 +324,18 @@ impl Device {
                 }
                 if ring.as_ref().map(Ring::place) != *place {
                     self.starts += 1;
+                    let noted = place.and_then(|it| ring_count::take_note(it, memory));
+                    noted_count = noted_count.max(noted.unwrap_or(0));
                     *ring =
                         place.and_then(|it| Ring::start(it, self.starts << COOKIE_BITS, memory));
                 }
             })?;
         }
+        let running = self.rings.iter().flatten().count();
+        self.ring_count =
+            ring_count::raise(self.settings.file(Role::Inflight), noted_count.max(running))?;
+        self.has_all_rings = running >= self.ring_count;
+        self.rings.iter_mut().flatten().for_each(Ring::look_again);
         if wanted.iter().any(Option::is_some) {
             self.settings.has_flagged = is_logging;
             if self.starts > starts {

@@ -10,6 +10,7 @@
 //! See journal/vhost-user-blk.md.
 
 mod block;
+mod claims;
 mod device;
 mod interrupt;
 mod memory;
@@ -17,6 +18,7 @@ mod protocol;
 mod redial;
 mod relay;
 mod ring;
+mod ring_count;
 mod size_note;
 
 use std::collections::BTreeMap;

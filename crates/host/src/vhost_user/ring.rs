@@ -5,7 +5,7 @@
 //! A stop can therefore hand the rest back at once, however long they would be held. Whoever starts the
 //! ring next takes them again, be that this agent, its successor or a migration's destination.
 //!
-//! So a write may be carried out twice. A read waits for such repeats, or it could see a block go back for a moment.
+//! So a write may be carried out twice. The rings' [claims](super::claims) keep that from showing.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::Ordering;
@@ -17,6 +17,7 @@ use virtio_queue::{Queue, QueueOwnedT, QueueState, QueueT};
 use vm_memory::{Bytes, GuestAddress};
 
 use super::block::{self, QUEUE_SIZE_MAX, Reply, Status, Task, Work};
+use super::claims::{self, Claims};
 use super::memory::Access;
 use super::size_note::SPARE_FLAGS;
 use crate::nbd::Errno;
@@ -63,6 +64,11 @@ impl Place {
         Some(self.queue(memory)?.avail_idx(memory.guest, Ordering::Acquire).ok()?.0)
     }
 
+    /// It has a descriptor's index, and then a length.
+    pub fn used_entry(&self, position: u16) -> GuestAddress {
+        GuestAddress(self.used + 4 + 8 * u64::from(position % self.size))
+    }
+
     fn queue(&self, memory: Access) -> Option<Queue> {
         let state = QueueState {
             max_size: QUEUE_SIZE_MAX,
@@ -92,8 +98,8 @@ impl Place {
 #[derive(Clone, Copy, PartialEq)]
 enum Pace {
     Taking,
-    /// A read waits until the repeated write with this cookie is reported.
-    Behind(u64),
+    /// Its next request overlaps a write that is not reported yet, or may.
+    Behind,
     /// A write has lacked room. At that time it is tried again.
     Waiting(Time),
     /// The disk is fenced, or the guest has broken the ring.
@@ -126,9 +132,7 @@ pub struct Ring {
     first: u64,
     /// The cookies of those with a part to submit: one that has lacked room, or a long request's next.
     due: BTreeSet<u64>,
-    /// Requests with lower cookies were in the ring at its start, and may be repeats.
-    fresh_from: u64,
-    last_repeated_write: Option<u64>,
+    claims: Claims,
     pace: Pace,
     /// The guest may have added a request.
     is_kicked: bool,
@@ -139,21 +143,20 @@ pub struct Ring {
 impl Ring {
     /// Its cookies count up from `first`.
     pub fn start(place: Place, first: u64, memory: Access) -> Option<Self> {
-        let (queue, requests) = (place.queue(memory)?, VecDeque::new());
+        let (mut queue, requests) = (place.queue(memory)?, VecDeque::new());
         place.mark_used(memory);
-        let waiting = queue
-            .avail_idx(memory.guest, Ordering::Acquire)
-            .ok()?
-            .0
-            .wrapping_sub(queue.next_used());
+        let span = |chain| block::decode(chain, memory).map(|(work, _)| work.span());
+        let base = queue.next_used();
+        let chains = queue.iter(memory.guest).into_iter().flatten();
+        let claims = Claims::new(place, base, chains.map_while(span), memory);
+        queue.set_next_avail(base);
         Some(Self {
             place,
             queue,
             requests,
             first,
             due: BTreeSet::new(),
-            fresh_from: first + u64::from(waiting),
-            last_repeated_write: None,
+            claims,
             pace: Pace::Taking,
             is_kicked: true,
             owes_interrupt: true,
@@ -165,13 +168,13 @@ impl Ring {
     }
 
     /// Whether its memory is surely still a ring. A guest that has booted another kernel by kexec resets
-    /// its disks only after it has put their memory to other uses.
+    /// its disks only after it has put their memory to other uses. That may have left zeros, so those prove nothing.
     pub fn is_intact(&self, memory: Access) -> bool {
         let (used, taken) = (self.queue.next_used(), self.queue.next_avail());
-        let added = self.place.position(memory).map(|it| it.wrapping_sub(taken));
-        used != 0
+        let Some(position) = self.place.position(memory) else { return false };
+        (used != 0 || position != 0)
             && self.place.base(memory) == Some(used)
-            && added.is_some_and(|it| it <= self.place.size)
+            && position.wrapping_sub(taken) <= self.place.size
     }
 
     pub fn kick(&mut self) {
@@ -186,7 +189,7 @@ impl Ring {
     pub fn has_input(&self) -> bool {
         match self.pace {
             Pace::Taking => self.is_kicked || !self.due.is_empty(),
-            Pace::Behind(_) => !self.due.is_empty(),
+            Pace::Behind => !self.due.is_empty(),
             Pace::Waiting(_) | Pace::Halted => false,
         }
     }
@@ -201,18 +204,38 @@ impl Ring {
         }
     }
 
-    pub fn take(&mut self, serial: &str, may_write: bool, memory: Access) -> Next {
+    /// Call it once any ring of the disk has reported a request, started or stopped.
+    pub fn look_again(&mut self) {
+        if self.pace == Pace::Behind {
+            self.pace = Pace::Taking;
+        }
+    }
+
+    /// `others` are the disk's other rings, if all of those run.
+    pub fn take(
+        &mut self,
+        serial: &str,
+        may_write: bool,
+        others: Option<&[Option<Self>]>,
+        memory: Access,
+    ) -> Next {
         if let Some(cookie) = self.due.pop_first() {
             return self.start_part(cookie, memory);
         }
-        let next = self.try_to_take(serial, may_write, memory).unwrap_or(Next::Broken);
+        let next = self.try_to_take(serial, may_write, others, memory).unwrap_or(Next::Broken);
         if matches!(next, Next::Broken) {
             self.pace = Pace::Halted;
         }
         next
     }
 
-    fn try_to_take(&mut self, serial: &str, may_write: bool, memory: Access) -> Option<Next> {
+    fn try_to_take(
+        &mut self,
+        serial: &str,
+        may_write: bool,
+        others: Option<&[Option<Self>]>,
+        memory: Access,
+    ) -> Option<Next> {
         let Some(chain) = self.queue.iter(memory.guest).ok()?.next() else {
             // Without an event index the guest always kicks.
             self.is_kicked =
@@ -223,21 +246,25 @@ impl Ring {
         let (head, cookie) = (chain.head_index(), self.first + self.requests.len() as u64);
         let has_room = self.requests.len() < self.place.size.into();
         let (work, reply) = block::decode(chain, memory).filter(|_| has_room)?;
+        let is_write = matches!(&work, Work::Io(task) if task.changes_data());
+        if is_write && !may_write {
+            return self.withhold(memory);
+        }
+        let claims = others.into_iter().flatten().flatten().map(|it| &it.claims);
+        // It could not be reported before such a write in any case, and so sees all of that.
+        let is_early_read = matches!(work, Work::Io(Task::Read { offset })
+            if self.claims.has_taken(&(offset..offset.saturating_add(reply.room_bytes as u64))));
+        if is_early_read || is_write && others.is_none() || !self.claims.claim(work.span(), claims)
+        {
+            self.queue.go_to_previous_position();
+            self.pace = Pace::Behind;
+            return Some(Next::Nothing);
+        }
+        if is_write {
+            claims::note_taken(self.place, self.queue.next_avail().wrapping_sub(1), memory);
+        }
         let progress = match work {
-            Work::Io(Task::Read { .. })
-                if let Some(write) = self.last_repeated_write.filter(|it| self.awaits(*it)) =>
-            {
-                self.queue.go_to_previous_position();
-                self.pace = Pace::Behind(write);
-                return Some(Next::Nothing);
-            }
-            Work::Io(task) if task.changes_data() && !may_write => return self.withhold(memory),
-            Work::Io(task) => {
-                if cookie < self.fresh_from && task.changes_data() {
-                    self.last_repeated_write = Some(cookie);
-                }
-                Progress::Open(task, reply)
-            }
+            Work::Io(task) => Progress::Open(task, reply),
             Work::GetSerial => Progress::Done(reply.send_serial(serial, memory)),
             Work::Refused(status) => Progress::Done(reply.send(status, memory)),
         };
@@ -294,11 +321,9 @@ impl Ring {
             Ok(_) => task.finish_part(&[], reply, memory),
             Err(Errno::Perm) => return self.pace = Pace::Halted,
             Err(Errno::NoSpc) => {
-                if matches!(self.pace, Pace::Taking | Pace::Behind(_)) {
+                if matches!(self.pace, Pace::Taking | Pace::Behind) {
                     self.pace = Pace::Waiting(now + ROOM_RETRY);
                 }
-                // Some of it may have landed.
-                self.last_repeated_write = self.last_repeated_write.max(Some(cookie));
                 None
             }
             Err(_) => Some(Status::Failed),
@@ -323,10 +348,8 @@ impl Ring {
                 break;
             }
             self.requests.pop_front();
+            self.claims.release_first();
             self.first += 1;
-        }
-        if matches!(self.pace, Pace::Behind(write) if write < self.first) {
-            self.pace = Pace::Taking;
         }
         if self.first > before {
             self.place.mark_used(memory);
@@ -379,7 +402,7 @@ mod tests {
 
     /// The sectors of the writes that it gives.
     fn take_all(ring: &mut Ring, memory: Access) -> Vec<u64> {
-        let next = || match ring.has_input().then(|| ring.take("", true, memory))? {
+        let next = || match ring.has_input().then(|| ring.take("", true, Some(&[]), memory))? {
             Next::Request(_, Io::Write { offset, .. }) => Some(offset / 512),
             _ => None,
         };
