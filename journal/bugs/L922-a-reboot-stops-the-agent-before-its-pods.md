@@ -25,8 +25,9 @@ In the same trial the last write was there, the file system was clean, and the m
 
 ## What it cost
 
-Pods that kubelet has not ended get 30 s. With the `cgroupfs` driver there is no such slice, so they are only synced.
+Pods that kubelet has not ended get 30 s. With the `cgroupfs` driver there is no such slice, so the unit signals the processes under `kubepods` itself.
 
 ## Tests
 
 `the_agent_is_ordered_before_kubelet` checks the unit's text. The reboot was tried by hand, and with no real kubelet.
+`at_a_shutdown_pods_that_are_in_no_slice_end_before_their_disks_are_synced` runs the unit's command on a stand-in for the cgroups.

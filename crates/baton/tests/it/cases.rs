@@ -152,3 +152,23 @@ fn the_agent_is_ordered_before_kubelet() {
     let mut later = unit.lines().filter_map(|line| line.strip_prefix("Before="));
     assert!(later.any(|it| it.contains("kubelet.service")), "the agent may stop before its pods");
 }
+
+/// L922. A folder stands for the cgroups, and functions for the programs that would act on this machine.
+#[test]
+fn at_a_shutdown_pods_that_are_in_no_slice_end_before_their_disks_are_synced() {
+    let unit = include_str!("../../../../deploy/systemd/kubelet.conf");
+    let stop = unit.split('\'').nth_back(1).unwrap().replace("$$", "$").replace("\\\n", "");
+    let folder = crate::harness::temporary_folder();
+    let script = format!(
+        r#"systemctl() {{ echo stopping; }}; timeout() {{ :; }}; umount() {{ :; }}; sync() {{ cat saved; }}
+        mkdir -p kubepods/pod; mkfifo ready
+        sh -c 'trap "sleep 0.3; echo its last write >saved; : >kubepods/pod/cgroup.procs; exit" TERM
+            echo $$ >kubepods/pod/cgroup.procs; echo >ready; for _ in $(seq 100); do sleep 0.1; done' >/dev/null 2>&1 &
+        cat ready; {}"#,
+        stop.replace("/sys/fs/cgroup/", "")
+    );
+    let ran = Ran::from(
+        std::process::Command::new("sh").args(["-c", &script]).current_dir(folder.path()),
+    );
+    assert!(ran.stdout.contains("its last write"), "{}", ran.stderr);
+}
