@@ -23,6 +23,7 @@ Each session's id begins with a mark of its machine, which the agent keeps in it
 A new generation at each `join --again` was not chosen, since that would fence the guests of a host that has only lost its credentials. Nor was a refusal of the join, since a controller can't tell the two cases apart.
 
 Two cases are left. The first machine has lost its data folder, while its guest runs on and dials again. Or the other machine ran 0.4.0, whose sessions have no mark.
+A machine with an empty folder is just what a new one is, and that must be able to take over. A session with no mark may be the machine's own, from before its upgrade.
 
 ## What it cost
 
@@ -31,3 +32,4 @@ A session's id has 40 random bits, where it had 64. No message changes. The agen
 ## Tests
 
 The case [`two_machines_share_a_generation`](../../crates/baton/tests/cases/two_machines_share_a_generation.sh), and `a_machine_that_joins_again_writes_only_if_no_other_has_served_its_guest_meanwhile` in the agent's tests.
+`a_machine_that_has_lost_its_data_folder_does_not_write_after_another_has_served_its_guest` shows the rest, and is expected to fail.

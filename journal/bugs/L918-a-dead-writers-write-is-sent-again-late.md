@@ -33,3 +33,5 @@ A request that the kernel has yet to send has no order among others, as on any d
 ## Tests
 
 The case [`dead_writer_resent_late`](../../crates/baton/tests/cases/dead_writer_resent_late.py), which also kills the holder; those in `host_agent/crashes.rs`; and `a_resent_write_goes_before_a_new_one_that_has_overtaken_it`.
+
+`a_new_write_does_not_pass_for_one_whose_resend_has_stalled` shows the rest, and is expected to fail. In that moment the count and the socket are just as if the old write had been resent, so no rule that reads those can tell. A longer wait only asks for a longer stall.

@@ -33,3 +33,5 @@ With no hook, `switch` and `finish` remain the caller's word, as in L235. So the
 ## Tests
 
 `an_agent_learns_from_libvirts_hook_what_its_guests_did_while_it_was_down`, on a real device, and `a_note_speaks_only_of_the_device_that_its_guest_had`.
+
+`a_devices_held_write_is_not_let_go_for_a_guest_that_has_ended_unseen` shows the rest, and is expected to fail. The kernel does not say whose write it sends, so with no word from libvirt a dead guest's looks like a live one's. To drop all such writes would fail the guest that has just arrived.

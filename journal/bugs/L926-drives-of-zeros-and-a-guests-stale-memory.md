@@ -25,6 +25,11 @@ A folder whose files have a length and no label is never a new node's, so no con
 
 To ask for `--accept-data-loss` for every block device was rejected: a new drive could then not be added in a recovery without it.
 
+## What is left
+
+A flag in each ring shows a destination that its source has lost the log. An orderly stop must clear it before it answers, and QEMU reads the log only after that answer. If the agent and its relay both die in between, the flag is clear and the log is lost.
+The back end does nothing after its last answer that QEMU would wait for, and all that it writes before is the same in both histories. So only QEMU can tell them apart. [The design](../vhost-user-blk.md#what-is-left) has three cures that fail.
+
 ## What it cost
 
 One write and one read for each new block device. A device that is in fact another, blank one at the old path still passes, and then nothing is overwritten.
@@ -32,4 +37,4 @@ A new node whose folder has files of zeros waits until they are deleted.
 
 ## Tests
 
-`a_drive_that_only_reads_as_zeros_is_not_labelled_at_a_start_or_when_it_is_added`. The guest's part has not been staged.
+`a_drive_that_only_reads_as_zeros_is_not_labelled_at_a_start_or_when_it_is_added`. `a_guest_whose_log_is_lost_just_as_its_last_ring_stops_gets_no_request_served` shows the guest's part, and is expected to fail.

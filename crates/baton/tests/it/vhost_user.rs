@@ -137,6 +137,19 @@ fn a_disk_takes_each_kind_of_request_on_each_queue_and_grows() {
     wait_until("the connection was closed", || vm.is_closed());
 }
 
+#[test]
+fn a_guest_that_was_paused_through_a_growth_of_one_block_is_told_of_it_by_its_next_qemu() {
+    known_bug!("W934" fails with "QEMU will tell its guest nothing");
+    let cluster = TestCluster::start();
+    let socket = attach(&cluster, "db");
+    let mut source = Vm::boot(&socket);
+    source.write(0, 1);
+    source.device.stop(&source.guest).unwrap();
+    cluster.baton(&format!("volume grow db --size {}", DISK_BYTES + 4096)).ok();
+    let size_bytes = Vm::resume(source.guest, &socket).device.size_bytes().unwrap();
+    assert!(size_bytes != DISK_BYTES + 4096, "QEMU will tell its guest nothing: it has that size");
+}
+
 /// W934. QEMU tells its guest only of a size that differs from the last one that it has heard.
 #[test]
 fn a_guest_that_was_paused_through_a_growth_is_told_of_it_by_its_next_qemu() {

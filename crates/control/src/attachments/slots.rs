@@ -44,4 +44,12 @@ mod tests {
         assert_eq!(choose(&used, new, |it| it == 3 || it == 7 || it > 22), 7);
         assert_eq!(choose(&used, new, |it| it > 22), 23);
     }
+
+    #[test]
+    fn a_new_volume_never_gets_the_address_of_one_that_its_guest_may_have_kept() {
+        baton_known_bug::known_bug!("L923" fails with "another volume's address");
+        let used = Vec::from_iter((0..SLOTS_ON_BUS).map(|it| (it, VolumeId(it.into()))));
+        let slot = choose(&used, VolumeId(100), |it| it > 0);
+        assert!(used.iter().all(|it| it.0 != slot), "it has another volume's address");
+    }
 }

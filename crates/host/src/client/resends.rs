@@ -152,6 +152,16 @@ mod tests {
         assert_eq!(order(2, &[(&[7], 2), (&[7], 2)]), [(0, false), (1, false)]);
     }
 
+    /// The kernel has taken the old write out of the count, and stalls before it sends that. A new one comes.
+    #[test]
+    fn a_new_write_does_not_pass_for_one_whose_resend_has_stalled() {
+        baton_known_bug::known_bug!("L918" fails with "the old write is yet to come");
+        let mut resends = Resends::new(Time(0), Index::default(), 1);
+        let write = Io::Write { offset: 0, data: vec![0; 512].into() };
+        resends.take(Request::of_ring(0, &write), Bytes::new());
+        assert!((0..2).all(|_| !resends.look(Time(0), Some(1))), "the old write is yet to come");
+    }
+
     #[test]
     fn a_write_that_is_slow_on_its_way_back_is_waited_for() {
         assert_eq!(order(1, &[(&[7], 2), (&[], 1), (&[7], 2)]), [(1, true), (0, true)]);

@@ -27,6 +27,10 @@ struct Host {
 
 impl Host {
     fn new() -> Self {
+        Self::with(false)
+    }
+
+    fn with(is_held: bool) -> Self {
         let (poll, folder) = (mio::Poll::new().unwrap(), tempfile::tempdir().unwrap());
         let sockets = Sockets::prepare(folder.path(), "c", None).unwrap();
         let (registry, metrics) = (poll.registry().try_clone(), Metrics::new(&mut <_>::default()));
@@ -45,8 +49,8 @@ impl Host {
         let export = Export {
             attachment: "vm".into(),
             grant: GRANT,
-            claimed: true,
-            holds_writes: false,
+            claimed: !is_held,
+            holds_writes: is_held,
             volumes,
             snapshot: None,
         };
@@ -321,4 +325,18 @@ fn a_write_that_waits_for_another_connections_goes_to_the_agent_as_its_client_le
     (&clients[1]).write_all(DISCONNECT).unwrap();
     host.turn(|| {});
     assert_eq!(given(&host), [1, 2]);
+}
+
+/// Its guest has ended, and neither libvirt nor its hook has said so. The device's connection stays open.
+#[test]
+fn a_devices_held_write_is_not_let_go_for_a_guest_that_has_ended_unseen() {
+    baton_known_bug::known_bug!("L921" fails with "a dead guest's write is on its way");
+    let mut host = Host::with(true);
+    host.frontend.has_devices = true;
+    let mut device = host.connect();
+    device.write_all(&write(OLD_BYTES)).unwrap();
+    host.turn(|| {});
+    assert!(host.agent.is_held(GRANT.generation));
+    host.frontend.release(Time(0), GRANT.generation, &mut host.agent);
+    assert!(given(&host).is_empty(), "a dead guest's write is on its way");
 }

@@ -113,6 +113,28 @@ fn a_guest_that_arrives_with_pages_missing_gets_no_request_served() {
     assert_eq!(vm.read(MIB), 0);
 }
 
+/// The agent and its relay die as QEMU waits for the answer to its last stop, so QEMU drops the log.
+#[test]
+fn a_guest_whose_log_is_lost_just_as_its_last_ring_stops_gets_no_request_served() {
+    known_bug!("L926" fails with "has been served");
+    let cluster = TestCluster::start();
+    let mut vm = Vm::boot(&attach(&cluster, "db"));
+    let mut copy = Copy::begin(&cluster, &mut vm);
+    vm.device.stop(&vm.guest).unwrap();
+    // QEMU sends the used rings even so. Those are the pages that begin with the flag of a migration.
+    let pages = (0..).zip(copy.0.chunks(PAGE_BYTES as usize));
+    let used = Vec::from_iter(pages.filter(|(_, it)| it[..2] == [0, 0x80]).map(|it| it.0));
+    copy.send_again(&vm, used);
+    assert!(copy.0 != all_of(&vm.guest));
+
+    let mut torn = arrive(&cluster, &vm, &copy);
+    torn.guest.submit(1, 0, Request::Serial);
+    wait_until("it was refused", || {
+        assert!(torn.guest.poll(1).is_none(), "a guest with stale memory has been served");
+        cluster.process("h2").log_tail().contains("part of its memory out of date")
+    });
+}
+
 /// H962. QEMU does not stop the rings of a guest that is paused already.
 #[test]
 fn a_guest_whose_rings_a_redial_has_started_is_flagged_only_once_it_is_answered() {

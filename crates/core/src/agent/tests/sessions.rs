@@ -453,3 +453,19 @@ fn a_machine_that_joins_again_writes_only_if_no_other_has_served_its_guest_meanw
         }
     }
 }
+
+/// It has a new mark, and remembers no export. So it looks like any machine that the name is given to.
+#[test]
+fn a_machine_that_has_lost_its_data_folder_does_not_write_after_another_has_served_its_guest() {
+    baton_known_bug::known_bug!("L1143" fails with "a stale guest has written");
+    let mut story = Story::owner(1);
+    for mark in [1, 2, 3] {
+        story.agent = Agent::new(0, story.now);
+        story.machine.mark = mark;
+        story.restart();
+        story.serve_all();
+    }
+    let write = story.write(1, 0, 4 * KIB, 1);
+    story.serve_all();
+    assert!(story.result(write) != Some(Ok(Completion::Ok)), "a stale guest has written");
+}
