@@ -2,6 +2,7 @@
 """A guest's long zeroing is under way. A second connection to the export reads zeros in its first block, and
 overwrites that. The agent crashes, and the next one replays the whole zeroing. With `control` it is reloaded."""
 
+import contextlib
 import os
 import threading
 import time
@@ -24,7 +25,14 @@ while d.read(0, 4096)[0] != 0:
     time.sleep(0.05)
 say("the second connection reads the guest's zeros")
 answers = []
-threading.Thread(target=lambda: answers.append(d.write(0, b"\2" * 4096)), daemon=True).start()
+
+
+def overwrite():
+    with contextlib.suppress(ConnectionError):
+        answers.append(d.write(0, b"\2" * 4096))
+
+
+threading.Thread(target=overwrite, daemon=True).start()
 time.sleep(1)
 must(q.said().count("wrote") == 1, "the zeroing had ended")
 say("it has sent an overwrite, which has the answers", answers)
