@@ -175,6 +175,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [Clients that leave](clients-that-leave.md): their last writes go first, unless those are held.
 - [OpenStack](openstack.md): a VM's first connection on another host offers all of its disks.
 - [Kubernetes](kubernetes.md): the driver is its own attacher, and never lifts a hold.
+- [Privileges](privileges.md): a helper makes the devices and dials the launchers, so the agent needs none.
 - [Block devices](block-devices.md): the kernel is one more client, and keeps the only record.
 - [A local cluster](local-cluster.md): hundreds of real processes on one machine.
 - [Who is busy](top.md): agents meter each disk, and are asked only when someone looks.

@@ -70,6 +70,18 @@ enum Verb {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Do for this machine's agent what needs root, so that the agent can do without
+    ///
+    /// It makes block devices, and dials KubeVirt's launchers. The package's units run it when it is needed.
+    /// Without those, run it as root with --socket, and give the agent that path in BATON_HELPER.
+    Helper {
+        /// The agent's settings, which the agent's user must not be able to change
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Where to listen for the owner of the agent's data folder [default: its input listens]
+        #[arg(long, value_name = "PATH")]
+        socket: Option<PathBuf>,
+    },
     /// For an agent: keep its guests' vhost-user connections open while it restarts
     #[command(name = baton_host::vhost_user::RELAY_VERB, hide = true)]
     Relay {
@@ -128,6 +140,11 @@ impl Hosts {
                 turn.lock()?;
                 let config = role::load_config(&config).map_err(Error::Role)?;
                 baton_host::restart(&config).map_err(|error| Error::Role(error.into()))
+            }
+            Verb::Helper { config, socket } => {
+                let load = || role::load_config(&config);
+                let first = load().map_err(Error::Role)?;
+                Ok(baton_host::run_helper(first, || load().ok(), socket.as_deref())?)
             }
             Verb::Relay { is_detached } => Ok(baton_host::vhost_user::run_relay(is_detached)?),
             Verb::Holder { socket, is_detached } => {

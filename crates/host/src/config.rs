@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
+use crate::helper::Helper;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -36,7 +38,7 @@ pub struct Config {
     /// Kubelet's folder, such as `/var/lib/kubelet`. See docs/KUBERNETES.md.
     ///
     /// The agent then asks each of KubeVirt's launchers whether its guest has left, without which a busy
-    /// VM can't migrate. It is off since it takes a thread for each VM, and the agent must run as root.
+    /// VM can't migrate. It is off since it takes a thread for each VM, and needs the helper.
     /// Turn it on for hosts that run KubeVirt (journal/kubernetes.md).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kubelet: Option<PathBuf>,
@@ -61,8 +63,8 @@ pub enum ConfigError {
     #[error("`kubelet` must be an absolute path, such as \"/var/lib/kubelet\"")]
     RelativeKubelet,
     #[error(
-        "with `kubelet` the agent must run as root, or no launcher's libvirt would answer it: put \
-         kubelet.conf beside devices.conf, as KUBERNETES.md says"
+        "with `kubelet` the agent needs its helper, or must run as root, or no launcher's libvirt \
+         would answer it: start it by the package's unit, or see `baton host helper --help`"
     )]
     KubeletWithoutRoot,
     #[error("`socket_group` is {0:?}, but this machine has no such group")]
@@ -84,7 +86,10 @@ impl Config {
             Err(ConfigError::GroupWithoutFolder)
         } else if self.kubelet.as_ref().is_some_and(|it| it.is_relative()) {
             Err(ConfigError::RelativeKubelet)
-        } else if self.kubelet.is_some() && !geteuid().is_root() {
+        } else if self.kubelet.is_some()
+            && !geteuid().is_root()
+            && Helper::of_this_process().is_none()
+        {
             Err(ConfigError::KubeletWithoutRoot)
         } else {
             self.socket_group_id().map(drop)

@@ -5,7 +5,7 @@
 //! most of the time: one does all that touches a file (`archive`), one serves metrics, one talks to
 //! each `libvirt`, and one may look after the kernel's block devices (`devices`). Those of
 //! `handover` wait for an order to restart, and those of `lasting` talk to the process that keeps guests'
-//! connections open through a crash.
+//! connections open through a crash. What needs privileges is left to another process, the `helper`.
 
 mod archive;
 mod client;
@@ -14,6 +14,7 @@ mod devices;
 mod exports;
 mod frontend;
 mod handover;
+mod helper;
 mod histogram;
 mod last_write;
 mod lasting;
@@ -39,12 +40,15 @@ use std::path::PathBuf;
 use baton_daemon::{ClusterVersion, DataFolder, FolderError};
 use baton_net::{Credentials, Directory, PkiError, WaitError, Waiter};
 use baton_proto::{Identity, Role, Version};
+use tracing::warn;
 
 pub use crate::config::{Config, ConfigError};
 pub use crate::devices::{RESIZER_VERB, run_resizer};
 pub use crate::handover::{
     ASK_FLAG, Inheritance, RestartError, TAKE_OVER_FLAG, answer_predecessor, restart,
 };
+use crate::helper::Helper;
+pub use crate::helper::run_helper;
 pub use crate::lasting::{HOLDER_VERB, run_holder};
 pub use crate::libvirt::{note_departure, note_start};
 use crate::server::Server;
@@ -86,6 +90,12 @@ pub fn check(config: &Config) -> Result<Credentials, Error> {
 /// acknowledged is on the replicas, and the rest is replayed or sent again.
 pub fn run(config: Config, inheritance: Option<Inheritance>) -> Result<(), Error> {
     let credentials = check(&config)?;
+    if (config.devices || config.kubelet.is_some()) && Helper::of_this_process().is_none() {
+        warn!(
+            "it has no helper, so it reads what tenants send with the rights of root: start it by the \
+             package's unit, or see `baton host helper --help`"
+        );
+    }
     let cluster = credentials.cluster().to_string();
     let folder = DataFolder::claim(&config.data, &cluster, &config.name)?;
     folder.check_unlabelled(|| Directory::check_format(&folder.path().join("directory")))?;

@@ -145,6 +145,20 @@ fn run(name: &str) {
     }
 }
 
+/// K995. The guests of `devices.rs` and `csi` show that it needs none.
+#[test]
+fn the_units_give_the_agent_no_privileges() {
+    let units = [
+        include_str!("../../../../deploy/systemd/baton-host.service"),
+        include_str!("../../../../deploy/systemd/devices.conf"),
+        include_str!("../../../../deploy/systemd/kubelet.conf"),
+    ];
+    let grants =
+        |line: &&str| line.starts_with("User=") || line.starts_with("AmbientCapabilities=");
+    let granted = Vec::from_iter(units.iter().flat_map(|it| it.lines()).filter(grants));
+    assert_eq!(granted, ["User=baton-host"]);
+}
+
 /// systemd stops units in the reverse of their order, and pods need their disks until they end.
 #[test]
 fn the_agent_is_ordered_before_kubelet() {

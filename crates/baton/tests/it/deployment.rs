@@ -383,6 +383,9 @@ fn the_package_has_the_units_examples_completions_and_manual_pages() {
     for file in [
         "usr/bin/baton",
         "lib/systemd/system/baton-node.service",
+        "lib/systemd/system/baton-helper.socket",
+        "lib/systemd/system/baton-host.service.d/no-privileges.conf",
+        "lib/udev/rules.d/59-baton.rules",
         "usr/lib/sysusers.d/baton.conf",
         "usr/share/doc/baton/examples/host.toml",
         "usr/share/bash-completion/completions/baton",
@@ -430,7 +433,9 @@ fn a_data_folder_of_an_unknown_format_is_refused() {
 #[test]
 fn systemd_finds_no_fault_with_the_units() {
     let dir = temporary_folder();
-    for role in ["node", "host", "control", "backup"] {
+    let socket = "baton-helper.socket";
+    fs::copy(format!("{DEPLOY}/systemd/{socket}"), dir.path().join(socket)).unwrap();
+    for role in ["node", "helper", "host", "control", "backup"] {
         let name = format!("baton-{role}.service");
         let unit = fs::read_to_string(format!("{DEPLOY}/systemd/{name}")).unwrap();
         fs::write(dir.path().join(&name), unit.replace("/usr/bin/baton", BATON)).unwrap();

@@ -38,6 +38,12 @@ fn a_device_outlives_its_agent_and_ends_with_its_export_on_a_newer_kernel() {
     run_in_guest(Linux::V6_12, "hypervisor.sh", &[], GUEST_SECONDS_MAX);
 }
 
+/// K995.
+#[test]
+fn a_host_finds_no_partitions_on_a_tenants_device() {
+    run_in_guest(Linux::V6_1, "partitions.sh", &[], GUEST_SECONDS_MAX);
+}
+
 /// L919.
 #[test]
 fn a_link_that_is_pointed_at_a_mapping_stays_so_while_that_lasts() {
@@ -84,9 +90,9 @@ fn a_growth_survives_a_kill_of_its_resizer() {
     run_in_guest(Linux::V6_12, "killed_resizer.sh", &[], GUEST_SECONDS_MAX);
 }
 
-/// Each `$CRASH` of the script kills the agent's holder too.
+/// Each `$CRASH` of the script kills the agent's holder too. The agents have no privileges, and ask their helpers.
 fn run_with_lost_connections(linux: Linux, script: &str, programs: &[&str]) {
-    let arguments = format!("{KERNEL_ARGUMENTS} CRASH=crash_with_holder");
+    let arguments = format!("{KERNEL_ARGUMENTS} CRASH=crash_with_holder UNPRIVILEGED=yes");
     let console = boot(linux, script, programs, GUEST_SECONDS_MAX, &arguments);
     assert!(console.contains("A connection is lost"), "{console}");
 }

@@ -14,10 +14,11 @@ use baton_proto::Generation;
 use baton_proto::admin::{CommandError, Done};
 use tracing::warn;
 
-use super::kernel::{self, Index, Kernel};
+use super::kernel::{self, DeviceCommand, Index, Kernel};
 use super::resizer::Turn;
 use super::{Disk, GuestNote, Order, Report, links, loans};
 use crate::client::has_hung_up;
+use crate::helper::Helper;
 use crate::sockets::Sockets;
 
 /// How often each device is offered a new connection, in case it has lost its own.
@@ -238,7 +239,7 @@ impl<Caller: Send + 'static> Keeper<Caller> {
     fn reach_kernel(&mut self) -> io::Result<bool> {
         let is_in_reach = self.take_turn()?.is_some();
         if is_in_reach && self.kernel.is_none() {
-            self.kernel = Some(Kernel::open()?);
+            self.kernel = Some(Kernel::open(Helper::of_this_process())?);
         }
         Ok(is_in_reach)
     }
@@ -256,7 +257,7 @@ impl<Caller: Send + 'static> Keeper<Caller> {
         for (link, index) in &devices {
             // An earlier run may have retired it, and ended before the disconnect.
             if !self.retired.contains(link) && links::is_retired(link) {
-                self.kernel().disconnect(*index)?;
+                self.kernel().carry_out(link, DeviceCommand::Disconnect(*index), None)?;
                 self.retired.insert(link.clone());
             }
         }
@@ -267,7 +268,8 @@ impl<Caller: Send + 'static> Keeper<Caller> {
         // First, since a stale link could lead to the device that is connected next.
         links::end_all_but(&self.sockets.links(), &devices, &self.retired)?;
         let is_left = |(disk, index): &(Disk, Index)| {
-            let result = self.kernel().disconnect(*index);
+            let command = DeviceCommand::Disconnect(*index);
+            let result = self.kernel().carry_out(&self.link(disk), command, None);
             result.inspect_err(|error| warn!(?disk, %error, "can't remove a device")).is_err()
         };
         self.ended = ended.into_iter().filter(is_left).map(|it| it.0).collect();
@@ -297,15 +299,16 @@ impl<Caller: Send + 'static> Keeper<Caller> {
         let (size_bytes, socket) = (client.size(), client.into_stream());
         socket.set_read_timeout(None)?;
         socket.set_write_timeout(None)?;
+        let command = |command| self.kernel().carry_out(&link, command, Some(&socket));
         let index = match device {
-            Some(index) => self.kernel().reconnect(index, &link, &socket).map(|()| index)?,
+            Some(index) => command(DeviceCommand::Reconnect(index)).map(|()| index)?,
             None => {
-                self.kernel().connect(&link, &socket, size_bytes)?;
+                command(DeviceCommand::Connect(size_bytes))?;
                 kernel::devices()?.remove(&link).ok_or(io::ErrorKind::NotFound)?
             }
         };
         if !links::is_made(&link) {
-            index.resend_promptly()?;
+            self.kernel().carry_out(&link, DeviceCommand::ResendPromptly(index), None)?;
             links::make(&link, index)?;
         }
         Ok((index.size_bytes()? != size_bytes).then_some(size_bytes))
@@ -345,7 +348,7 @@ fn sync_aside(link: PathBuf, then: impl FnOnce(bool) + Send + 'static) {
                 // Only a sync of the whole machine reaches those buffers, and that reports no errors.
                 kernel::run(&mut Command::new("sync"))?;
             }
-            kernel::run(Command::new("sync").arg(index.path()))?;
+            kernel::sync(Helper::of_this_process(), &link, index)?;
             let why = "a mapping or a file system is still on it, whose writes can't be confirmed";
             if is_stacked_on { Err(io::Error::other(why)) } else { Ok(()) }
         };

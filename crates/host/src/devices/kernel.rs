@@ -15,6 +15,9 @@ use neli::nl::NlPayload;
 use neli::router::synchronous::NlRouter;
 use neli::types::Buffer;
 use neli::utils::Groups;
+use serde::{Deserialize, Serialize};
+
+use crate::helper::Helper;
 
 const VERSION: u8 = 1;
 
@@ -50,12 +53,18 @@ const SYSFS_SECTOR_BYTES: u64 = 512;
 type Attribute = Nlattr<u16, Buffer>;
 
 /// The N of `/dev/nbdN`.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Index(u32);
 
 impl Index {
     pub fn path(self) -> PathBuf {
         format!("/dev/nbd{}", self.0).into()
+    }
+
+    /// `None` unless it is in use.
+    fn backend(self) -> Option<PathBuf> {
+        let text = fs::read_to_string(format!("/sys/block/nbd{}/backend", self.0)).ok()?;
+        Some(text.trim_end().into())
     }
 
     pub fn size_bytes(self) -> io::Result<u64> {
@@ -87,7 +96,7 @@ impl Index {
     }
 
     /// Another process does it, since a newer kernel first waits for the device's requests, and that can't be interrupted.
-    pub fn resend_promptly(self) -> io::Result<()> {
+    fn resend_promptly(self) -> io::Result<()> {
         let setting = format!("/sys/block/nbd{}/queue/io_timeout", self.0);
         let value = RESEND_INTERVAL.as_millis().to_string();
         if fs::read_to_string(&setting)?.trim_end() == value {
@@ -105,9 +114,8 @@ pub fn is_device(path: &Path) -> bool {
 /// The devices that are in use, by the backend that each was connected with.
 pub fn devices() -> io::Result<BTreeMap<PathBuf, Index>> {
     let device = |entry: fs::DirEntry| {
-        let index = entry.file_name().to_str()?.strip_prefix("nbd")?.parse().ok()?;
-        let backend = fs::read_to_string(entry.path().join("backend")).ok()?;
-        Some((backend.trim_end().into(), Index(index)))
+        let index = Index(entry.file_name().to_str()?.strip_prefix("nbd")?.parse().ok()?);
+        Some((index.backend()?, index))
     };
     Ok(fs::read_dir("/sys/block")?.flatten().filter_map(device).collect())
 }
@@ -117,6 +125,14 @@ pub fn writes_in_flight(backend: &Path) -> Option<(Index, usize)> {
     let index = devices().ok()?.remove(backend)?;
     let [reads, writes] = index.in_flight().ok()?;
     (writes > 0).then_some((index, reads + writes))
+}
+
+/// It needs no [`Kernel`], which can't be opened while a device grows.
+pub fn sync(helper: Option<Helper>, backend: &Path, index: Index) -> io::Result<()> {
+    match helper {
+        Some(helper) => helper.command_device(backend, DeviceCommand::Sync(index), None),
+        None => run(Command::new("sync").arg(index.path())),
+    }
 }
 
 /// Runs a program to its end. What it has said is the error, if it fails.
@@ -129,22 +145,73 @@ pub fn run(command: &mut Command) -> io::Result<()> {
         .ok_or_else(|| failure(format!("{}: {}", ran.status, said.trim())))
 }
 
+/// All that takes privileges. Each is about the device with some backend.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum DeviceCommand {
+    /// Makes it, with this size and a connection that is past its handshake.
+    Connect(u64),
+    /// The kernel takes the connection only if it has lost its own, and does not say whether it did.
+    Reconnect(Index),
+    /// A newer kernel first waits for all of the device's requests, and takes no other command meanwhile.
+    /// So only the [resizer](super::resizer) gives it.
+    Resize(Index, u64),
+    /// All of the device's I/O fails from now on. Its index is not reused while anyone has it open.
+    Disconnect(Index),
+    ResendPromptly(Index),
+    /// Has the kernel send what it has buffered.
+    Sync(Index),
+}
+
+impl DeviceCommand {
+    /// Whether it may wait for the device's requests.
+    pub fn may_wait(self) -> bool {
+        matches!(self, Self::Resize(..) | Self::ResendPromptly(_) | Self::Sync(_))
+    }
+}
+
 pub struct Kernel {
     router: NlRouter,
     family: u16,
+    helper: Option<Helper>,
 }
 
 impl Kernel {
-    pub fn open() -> io::Result<Self> {
+    /// This needs no privileges. Nor do the commands, if there is a helper.
+    pub fn open(helper: Option<Helper>) -> io::Result<Self> {
         let (router, _) =
             NlRouter::connect(NlFamily::Generic, None, Groups::empty()).map_err(failure)?;
         let family = router.resolve_genl_family("nbd").map_err(failure)?;
-        Ok(Self { router, family })
+        Ok(Self { router, family, helper })
     }
 
-    /// Gives a connection that is past its handshake to a new device, which the kernel removes after its end.
+    pub fn carry_out(
+        &self,
+        backend: &Path,
+        command: DeviceCommand,
+        socket: Option<&UnixStream>,
+    ) -> io::Result<()> {
+        use DeviceCommand::*;
+        if let Some(helper) = &self.helper {
+            return helper.command_device(backend, command, socket);
+        }
+        let socket = || socket.ok_or_else(|| failure("the command lacks its connection"));
+        let is_ours = |index: Index| index.backend().as_deref() == Some(backend);
+        match command {
+            Connect(_) if devices()?.contains_key(backend) => Err(failure("it exists already")),
+            Connect(size_bytes) => self.connect(backend, socket()?, size_bytes),
+            Reconnect(index) => self.reconfigure(index, backend, sockets(socket()?)),
+            Resize(index, size_bytes) => self.reconfigure(index, backend, size(size_bytes)),
+            Disconnect(index) if is_ours(index) => self.disconnect(index),
+            ResendPromptly(index) if is_ours(index) => index.resend_promptly(),
+            Sync(index) if is_ours(index) => sync(None, backend, index),
+            Disconnect(_) => Ok(()),
+            ResendPromptly(_) | Sync(_) => Err(failure("the device has ended")),
+        }
+    }
+
+    /// It is a new device, which the kernel removes after its end.
     /// A device that was used before would keep its owner, its read-only flag and its queue's settings.
-    pub fn connect(&self, backend: &Path, socket: &UnixStream, size_bytes: u64) -> io::Result<()> {
+    fn connect(&self, backend: &Path, socket: &UnixStream, size_bytes: u64) -> io::Result<()> {
         let settings = [
             identifier(backend),
             size(size_bytes),
@@ -168,25 +235,13 @@ impl Kernel {
         result
     }
 
-    /// The kernel takes the connection only if it has lost its own, and does not say whether it did.
-    pub fn reconnect(&self, index: Index, backend: &Path, socket: &UnixStream) -> io::Result<()> {
-        self.reconfigure(index, backend, sockets(socket))
-    }
-
-    /// A newer kernel first waits for all of the device's requests, and takes no other command meanwhile.
-    /// So only the [resizer](super::resizer) calls it.
-    pub fn resize(&self, index: Index, backend: &Path, size_bytes: u64) -> io::Result<()> {
-        self.reconfigure(index, backend, size(size_bytes))
-    }
-
     /// The kernel refuses if the device has another backend by now.
     fn reconfigure(&self, index: Index, backend: &Path, change: Attribute) -> io::Result<()> {
         let index = attribute(ATTR_INDEX, &index.0.to_ne_bytes());
         self.command(CMD_RECONFIGURE, [index, identifier(backend), change].into_iter())
     }
 
-    /// All of the device's I/O fails from now on. Its index is not reused while anyone has it open.
-    pub fn disconnect(&self, Index(index): Index) -> io::Result<()> {
+    fn disconnect(&self, Index(index): Index) -> io::Result<()> {
         self.command(CMD_DISCONNECT, [attribute(ATTR_INDEX, &index.to_ne_bytes())].into_iter())
     }
 

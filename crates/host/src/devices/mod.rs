@@ -30,7 +30,7 @@ use baton_proto::{Generation, Time};
 
 pub use self::guests::Note as GuestNote;
 use self::keeper::Keeper;
-pub use self::kernel::{Index, writes_in_flight};
+pub use self::kernel::{DeviceCommand, Index, Kernel, writes_in_flight};
 use self::loans::Loans;
 pub use self::resizer::{RESIZER_VERB, run_resizer};
 use crate::frontend::Frontend;

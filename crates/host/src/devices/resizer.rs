@@ -25,8 +25,9 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use super::kernel::{self, Kernel};
+use super::kernel::{self, DeviceCommand, Kernel};
 use super::links;
+use crate::helper::Helper;
 use crate::nbd::{self, REQUEST_BYTES, Request, decode_request};
 
 pub const RESIZER_VERB: &str = "resize-device";
@@ -74,7 +75,8 @@ pub fn run_resizer(link: &Path, uri: &str, size_bytes: u64) -> io::Result<()> {
     let (resized, until_resized) = io::pipe()?;
     let resize = move || {
         let index = kernel::devices()?.remove(link).ok_or(io::ErrorKind::NotFound)?;
-        Kernel::open()?.resize(index, link, size_bytes)
+        let kernel = Kernel::open(Helper::of_this_process())?;
+        kernel.carry_out(link, DeviceCommand::Resize(index, size_bytes), None)
     };
     thread::scope(|scope| {
         thread::Builder::new().spawn_scoped(scope, move || {

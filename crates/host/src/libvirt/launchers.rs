@@ -4,32 +4,30 @@
 //! named for the generation, and holds the pod's UID. That libvirt then speaks for those generations, and
 //! for no others. Its XML has no path of ours, and is never read.
 //!
-//! A tenant may control a launcher. So each has a thread of its own, no link is followed on the way to its
-//! socket, and all that it sends is [bounded](super::rpc::Trust).
+//! A tenant may control a launcher. So each has a thread of its own, and all that it sends is
+//! [bounded](super::rpc::Trust). The [helper](crate::helper) dials it, so that its replies are read with no privileges.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Shutdown;
-use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::symlink;
 use std::os::unix::net::UnixStream;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use baton_proto::{Generation, Time};
-use rustix::fs::{Mode, OFlags, ResolveFlags, open, openat2};
 use tracing::warn;
 
 use super::address::{SESSION, SYSTEM};
 use super::rpc::{Connection, Trust};
 use super::watcher::{Daemon, Outbox, Question, Report, Watcher};
+use crate::helper::{Helper, Pods, is_uid};
 use crate::sockets::Sockets;
 
 /// Stands for all of a launcher's generations, in the thread that talks to it.
 pub const ITS_OWN: Generation = Generation(0);
-const SOCKET: &str = "volumes/kubernetes.io~empty-dir/libvirt-runtime/virtqemud-sock";
 /// The link in the records' folder that leads to kubelet's. The driver checks it against its own.
 const KUBELET_LINK: &str = "kubelet";
 const SCAN_INTERVAL: Duration = Duration::from_millis(250);
@@ -42,8 +40,9 @@ pub struct Launchers<Asker>(Arc<Mutex<Watchers<Asker>>>);
 
 impl<Asker: Send + 'static> Launchers<Asker> {
     pub fn start(kubelet: &Path, sockets: Sockets, outbox: Outbox<Asker>) -> io::Result<Self> {
-        let (watchers, kubelet) = (Arc::default(), kubelet.to_owned());
-        let scanner = Scanner { kubelet, sockets, outbox, launchers: BTreeMap::new() };
+        let watchers = Arc::default();
+        let pods = Pods { kubelet: kubelet.to_owned(), helper: Helper::of_this_process() };
+        let scanner = Scanner { pods, sockets, outbox, launchers: BTreeMap::new() };
         scanner.prepare_folder()?;
         let shared = Arc::downgrade(&watchers);
         thread::Builder::new().name("launchers".to_owned()).spawn(move || scanner.run(&shared))?;
@@ -65,7 +64,7 @@ impl<Asker: Send + 'static> Launchers<Asker> {
 
 /// The way to one launcher's libvirt.
 pub struct Line {
-    kubelet: PathBuf,
+    pods: Pods,
     uid: String,
     state: Mutex<LineState>,
 }
@@ -96,15 +95,7 @@ impl Line {
     }
 
     fn dial(&self) -> io::Result<UnixStream> {
-        let (flags, path) = (OFlags::PATH | OFlags::CLOEXEC, format!("pods/{}/{SOCKET}", self.uid));
-        let kubelet = open(&self.kubelet, flags, Mode::empty())?;
-        let rules = ResolveFlags::NO_SYMLINKS | ResolveFlags::BENEATH;
-        let socket = openat2(kubelet, path, flags, Mode::empty(), rules)?;
-        // The path is too long for a socket's address. This call fails where a blocking one would wait.
-        let stream =
-            mio::net::UnixStream::connect(format!("/proc/self/fd/{}", socket.as_raw_fd()))?;
-        let stream = UnixStream::from(OwnedFd::from(stream));
-        stream.set_nonblocking(false)?;
+        let stream = self.pods.dial(&self.uid)?;
         match &mut *locked(&self.state) {
             LineState::Cut => return Err(io::ErrorKind::NotFound.into()),
             state => *state = LineState::Dialled(stream.try_clone()?, Instant::now()),
@@ -166,7 +157,7 @@ impl<Asker> Drop for Launcher<Asker> {
 
 /// The thread that keeps a watcher for each recorded launcher whose pod is still on this machine.
 struct Scanner<Asker> {
-    kubelet: PathBuf,
+    pods: Pods,
     sockets: Sockets,
     outbox: Outbox<Asker>,
     /// By UID.
@@ -192,21 +183,25 @@ impl<Asker: Send + 'static> Scanner<Asker> {
     /// Another program may have removed it.
     fn prepare_folder(&self) -> io::Result<()> {
         let link = self.sockets.launchers().join(KUBELET_LINK);
-        if fs::read_link(&link).is_ok_and(|it| it == self.kubelet) {
+        if fs::read_link(&link).is_ok_and(|it| it == self.pods.kubelet) {
             return Ok(());
         }
         fs::remove_file(&link).ok();
         fs::create_dir(self.sockets.launchers()).ok();
-        symlink(&self.kubelet, link)
+        symlink(&self.pods.kubelet, link)
     }
 
     fn scan(&mut self) -> io::Result<()> {
         self.prepare_folder()?;
-        let mut recorded = BTreeMap::<String, BTreeSet<Generation>>::new();
+        let mut records = Vec::new();
         for entry in fs::read_dir(self.sockets.launchers())? {
             let path = entry?.path();
-            let Some((generation, uid)) = read_record(&path) else { continue };
-            if self.kubelet.join("pods").join(&uid).try_exists()? {
+            records.extend(read_record(&path).map(|(generation, uid)| (uid, generation, path)));
+        }
+        let here = self.pods.find(records.iter().map(|(uid, ..)| uid.clone()).collect())?;
+        let mut recorded = BTreeMap::<String, BTreeSet<Generation>>::new();
+        for (uid, generation, path) in records {
+            if here.contains(&uid) {
                 recorded.entry(uid).or_default().insert(generation);
             } else if !self.sockets.is_bound(generation) {
                 // Until then, it keeps the driver from giving that generation to another launcher.
@@ -219,8 +214,8 @@ impl<Asker: Send + 'static> Scanner<Asker> {
                 *locked(&launcher.generations) = generations;
                 continue;
             }
-            let (kubelet, state) = (self.kubelet.clone(), Mutex::new(LineState::Unused));
-            let line = Line { kubelet, uid: uid.clone(), state };
+            let (pods, state) = (self.pods.clone(), Mutex::new(LineState::Unused));
+            let line = Line { pods, uid: uid.clone(), state };
             self.launchers.insert(uid, Launcher::watch(line, generations, self.outbox.clone())?);
         }
         Ok(())
@@ -230,7 +225,7 @@ impl<Asker: Send + 'static> Scanner<Asker> {
 fn read_record(path: &Path) -> Option<(Generation, String)> {
     let generation = Generation(path.file_name()?.to_str()?.strip_prefix('g')?.parse().ok()?);
     let uid = fs::read_link(path).ok()?.into_os_string().into_string().ok()?;
-    uid.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-').then_some((generation, uid))
+    is_uid(&uid).then_some((generation, uid))
 }
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

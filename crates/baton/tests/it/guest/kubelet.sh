@@ -4,9 +4,10 @@
 . /machine.sh
 insmod /loop.ko
 export PATH=/usr/bin:/bin
+UNPRIVILEGED=yes
 mkdir -p /kubelet /peer
 mount -t tmpfs none /kubelet
-mkdir /kubelet/pods
+mkdir -m 750 /kubelet/pods
 # /peer gets each mount as another mount namespace would.
 mount --make-shared /kubelet
 mount --bind /kubelet /peer
@@ -201,6 +202,10 @@ launch() {
 }
 launch source h1
 launch target h2
+echo "The agents that read the launchers' replies have no privileges (K995)"
+for host in h1 h2; do
+    [ "$(grep -cE '^(Uid:(.999){4}|Cap(Prm|Eff):.0+)$' "/proc/$(agent $host)/status")" = 3 ]
+done
 put /kubelet/source-b 4
 put /kubelet/target-b 5 & held=$!
 wait_until grep -q 'writes are held' /cluster/logs/h2.log

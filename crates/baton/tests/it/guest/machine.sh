@@ -39,10 +39,24 @@ crash_with_holder() {
 }
 # The kernel's command line may choose the other kind.
 : "${CRASH:=crash}"
+# With UNPRIVILEGED set, agents run as the package's units run them: as a user of their own, beside a helper.
+prepare_user() {
+    mkdir -p /etc; echo baton-host:x:999:999::/: >/etc/passwd
+    chmod a+x / /cluster /cluster/config /cluster/credentials; chmod a+r "$(config "$1")"; chmod 1777 /tmp
+    chown -hR 999:999 "/cluster/$1" "/cluster/credentials/$1"
+    [ ! -S "/tmp/$1.helper" ] || return 0
+    baton host helper --config "$(config "$1")" --socket "/tmp/$1.helper" 3<&- &
+    wait_until test -S "/tmp/$1.helper"
+}
 # Descriptor 3 holds a device open, and an agent must not inherit that.
 start() {
+    launcher='baton'
+    if [ -n "$UNPRIVILEGED" ]; then
+        prepare_user "$1"
+        launcher="env BATON_HELPER=/tmp/$1.helper start-stop-daemon -S -p /none -c 999:999 -x /bin/baton --"
+    fi
     LIBVIRT_DEFAULT_URI="qemu:///system?socket=/tmp/$1.libvirt" \
-        baton host run --config "$(config "$1")" >>"/cluster/logs/$1.log" 2>&1 3<&- &
+        $launcher host run --config "$(config "$1")" >>"/cluster/logs/$1.log" 2>&1 3<&- &
 }
 have_ended() { for it; do [ "$(readlink "$it")" = /proc/baton-device-has-ended ] || return; done; }
 # put DEVICE N, has DEVICE N: record N is 64 KiB, in a place of its own, and bypasses the page cache.

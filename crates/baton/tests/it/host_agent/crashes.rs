@@ -25,6 +25,15 @@ fn start() -> (TestCluster, String) {
     (cluster, uri)
 }
 
+#[test]
+fn a_guests_qemu_cannot_open_another_guests_disk() {
+    baton_known_bug::known_bug!("K995" fails with "has opened another's");
+    let (cluster, uri) = start();
+    let others = cluster.api.vm("other", "h1", &["others"], GIB).exports["others"].clone();
+    let _own = connect(&uri);
+    assert!(Client::connect(&others).is_err(), "one guest's QEMU has opened another's disk");
+}
+
 fn await_holder(cluster: &TestCluster, connections: usize) {
     wait_until("the holder had the connections", || cluster.held_connections("h1") == connections);
 }
