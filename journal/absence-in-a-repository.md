@@ -29,6 +29,8 @@ A name that is listed counts, even if it can't be looked at.
 
 Two listings are not confirmed, since to miss something there only costs work: that of the data, and that of a holder's own holds.
 
+In a bucket that was not enough, since a gateway may show the label and hide the rest. So each VM has [a witness that stays](bugs/L900-a-remount-during-a-pruning.md), stored while there is room.
+
 ## What went wrong
 
 L91's fix looked for the label once, as a backup ended. That guarded writes, and nobody asked the same of deletions.

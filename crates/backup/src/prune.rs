@@ -1,12 +1,13 @@
 //! Freeing what no backup needs.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+use crate::error::MISSING;
 use crate::hold::{Kept, held_by_blank};
 use crate::page::{ObjectId, RunId};
 use crate::read::damage_apart;
-use crate::repository::Roots;
+use crate::repository::{Roots, Stored};
 use crate::{Error, Result, Vm};
 
 /// Longer than any backup or restore takes.
@@ -45,6 +46,7 @@ impl Vm {
     pub async fn sweep(&self, abandon_after: Duration) -> Result<Swept> {
         for (hold, made) in self.roots().await?.holds {
             if made.is_some_and(|it| it.elapsed().unwrap_or_default() >= abandon_after) {
+                self.anchor().await;
                 self.delete_root(&hold).await?;
             }
         }
@@ -52,15 +54,15 @@ impl Vm {
         let objects = self.objects().await?;
         let mut roots = self.roots().await?;
         for _ in 0..TRIES {
-            let reached = self.mark(&roots).await?;
+            let reached = self.mark(&roots, &objects).await?;
             // If a root has handed over to another meanwhile, both may have been missed.
             let again = self.roots().await?;
             if std::mem::replace(&mut roots, again) != roots {
                 continue;
             }
-            if !objects.is_empty() && roots == Roots::default() {
+            if !objects.is_empty() && roots.is_empty() {
                 // As with the label: the folder is seen, and then found empty once more.
-                self.check_folder_of_roots().await?;
+                self.check_folder_of_roots(&roots).await?;
                 if self.roots().await? != roots {
                     continue;
                 }
@@ -89,7 +91,11 @@ impl Vm {
     }
 
     /// Or the damage that hides what a backup needs. That object may yet be put back.
-    async fn mark(&self, roots: &Roots) -> Result<Result<Reached, String>> {
+    async fn mark(
+        &self,
+        roots: &Roots,
+        stored: &HashMap<ObjectId, Stored>,
+    ) -> Result<Result<Reached, String>> {
         let (mut reached, mut listed) = (Reached::default(), HashSet::new());
         for &id in &roots.backups {
             match damage_apart(self.manifest(id).await) {
@@ -122,6 +128,10 @@ impl Vm {
             match packs {
                 Ok(packs) => reached.objects.extend(packs.iter().map(|pack| pack.id)),
                 Err(damage) if listed.contains(page) => return Ok(Err(damage)),
+                // The listing has it, so the storage may have been away.
+                Err(damage) if damage.ends_with(MISSING) && stored.contains_key(page) => {
+                    reached.is_all = true
+                }
                 // A hold that came too late to take anything over.
                 Err(_) => {}
             }

@@ -164,6 +164,7 @@ impl Vm {
     ) -> Result<Vec<Verdict>> {
         let (mut verdicts, mut of_pages) = (Vec::new(), BTreeMap::<ObjectId, Vec<String>>::new());
         let mut of_packs = BTreeMap::<Pack, Option<String>>::new();
+        self.protect_label().await;
         for &id in ids {
             let pages = match damage_apart(self.check_manifest(id).await) {
                 Ok(Ok(manifest)) => Vec::from_iter(manifest.pages()),

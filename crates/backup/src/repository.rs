@@ -4,6 +4,7 @@
 //! uses a folder through [one handle](crate::folder), and an absence counts only once it is
 //! [confirmed](Shared::confirmed).
 
+mod label;
 mod mending;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -14,8 +15,8 @@ use std::time::{Duration, SystemTime};
 use baton_proto::{NAME_RULE, is_valid_name};
 use futures_util::TryStreamExt;
 use object_store::ObjectStoreExt;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::error::{CHANGED, MISSING};
@@ -31,21 +32,14 @@ use crate::storage::{Storage, in_folder};
 use crate::tasks::{PACKS_AT_ONCE, blocking};
 use crate::{BackupId, Error, Key, Location, Manifest, Result, Summary};
 
-const LABEL: &str = "baton-backups.json";
 const PROBE: &str = "baton-backups.probe";
-const FORMAT: u32 = 1;
 const SUSPECT: &str = ".suspect";
 const PARITY: &str = ".parity";
 const RECEIPT: &str = ".made";
+/// An empty object among a VM's roots in a bucket. It is never deleted, so a listing that has nothing at
+/// all is not to be believed. A folder has the folder of roots for that.
+const ANCHOR: &str = "anchor";
 pub(crate) const HOLD: &str = ".hold";
-
-#[derive(Serialize, Deserialize)]
-struct RepositoryLabel {
-    format: u32,
-    /// Present, but null if there is no key.
-    #[serde(deserialize_with = "Option::deserialize")]
-    key_id: Option<String>,
-}
 
 #[derive(Clone)]
 pub struct Repository(Arc<Shared>);
@@ -56,6 +50,8 @@ struct Shared {
     sealer: Sealer,
     packs: Arc<Semaphore>,
     on_mended: OnceLock<fn(&str)>,
+    /// The label fails every call, so its parity shows that the storage is there.
+    is_label_unreadable: AtomicBool,
 }
 
 /// One VM's part of a repository. It shares nothing with the others.
@@ -76,6 +72,9 @@ pub(crate) struct Roots {
     pub holds: BTreeMap<String, Option<SystemTime>>,
     /// They keep nothing.
     pub markers: Markers,
+    /// Those of the backups that are listed by their manifests, and not only by their receipts.
+    pub manifests: BTreeSet<BackupId>,
+    is_anchored: bool,
 }
 
 impl Roots {
@@ -88,9 +87,16 @@ impl Roots {
                 roots.markers.insert(marker);
             } else if let Ok(id) = name.strip_suffix(RECEIPT).unwrap_or(&name).parse() {
                 roots.backups.insert(id);
+                roots.manifests.extend(Some(id).filter(|_| !name.ends_with(RECEIPT)));
+            } else {
+                roots.is_anchored |= name == ANCHOR;
             }
         }
         roots
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.backups.is_empty() && self.holds.is_empty()
     }
 }
 
@@ -136,8 +142,15 @@ impl Repository {
         create: bool,
     ) -> Result<Self> {
         let (sealer, packs) = (Sealer(key), Arc::new(Semaphore::new(PACKS_AT_ONCE)));
-        let on_mended = OnceLock::new();
-        let this = Self(Arc::new(Shared { location, storage, sealer, packs, on_mended }));
+        let (on_mended, is_label_unreadable) = Default::default();
+        let this = Self(Arc::new(Shared {
+            location,
+            storage,
+            sealer,
+            packs,
+            on_mended,
+            is_label_unreadable,
+        }));
         this.check(create).await.map(|()| this)
     }
 
@@ -145,55 +158,15 @@ impl Repository {
     /// until its first use, which must be a [check](Self::check).
     #[must_use]
     pub fn afresh(&self) -> Self {
-        let Shared { location, storage, sealer, packs, on_mended } = &*self.0;
+        let Shared { location, storage, sealer, packs, on_mended, .. } = &*self.0;
         Self(Arc::new(Shared {
             location: location.clone(),
             storage: storage.afresh(),
             sealer: Sealer(sealer.0.clone()),
             packs: packs.clone(),
             on_mended: on_mended.clone(),
+            is_label_unreadable: AtomicBool::default(),
         }))
-    }
-
-    /// Sees that it is there, and has our format and key.
-    pub async fn check(&self, create: bool) -> Result<()> {
-        let Shared { location, sealer, .. } = &*self.0;
-        let ours = json(&RepositoryLabel { format: FORMAT, key_id: sealer.key_id() });
-        let damaged = |sign| {
-            let text = String::from_utf8_lossy(&ours);
-            Error::damaged(
-                LABEL,
-                format!("{sign}. If the key, or the lack of one, is right, it held {text}"),
-            )
-        };
-        let mut label = self.0.label().await?;
-        if label.is_none() {
-            let listed = self.0.storage.list("vms", Arc::default()).await?;
-            if !listed.iter().any(|it| is_valid_name(&it.name)) {
-                if !create {
-                    return Err(Error::NotFound(format!("{location} has no backups")));
-                }
-                location.check_mounted()?;
-                self.0.put_label(ours.clone()).await?;
-            }
-            label = self.0.label().await?;
-        }
-        let label = label.ok_or_else(|| damaged(MISSING))?;
-        let RepositoryLabel { format, key_id } =
-            serde_json::from_slice(&label).map_err(|_| damaged(CHANGED))?;
-        if format > FORMAT {
-            let later = format!("{location} is in the format of a later release of Baton");
-            return Err(Error::Usage(format!("{later}, unless {}", damaged(CHANGED))));
-        }
-        let objection = match (key_id, sealer.key_id()) {
-            _ if format < FORMAT => return Err(damaged(CHANGED)),
-            (its, ours) if its == ours => return Ok(()),
-            (Some(its), Some(ours)) if is_damaged_id(&its, &ours) => return Err(damaged(CHANGED)),
-            (Some(_), None) => "is encrypted: give its key with --key-file",
-            (None, _) => "is not encrypted: leave out the key, or begin another repository",
-            _ => "is encrypted with another key",
-        };
-        Err(Error::Usage(format!("{location} {objection}")))
     }
 
     /// Sees that it is there, and takes writes if it has room for them.
@@ -241,20 +214,6 @@ impl Repository {
 }
 
 impl Shared {
-    /// Of two that begin a repository at once, with different keys, the second must not undo the first.
-    async fn put_label(&self, label: Vec<u8>) -> Result<()> {
-        let made = self.storage.put(LABEL, label.clone(), false).await;
-        // Some buckets have no conditional writes, and some file systems no hard links.
-        if made.is_err() && self.label().await?.is_none() {
-            self.storage.put(LABEL, label, true).await?;
-        }
-        Ok(())
-    }
-
-    async fn label(&self) -> Result<Option<Vec<u8>>> {
-        self.storage.get(LABEL, None).await
-    }
-
     async fn put_empty(&self, path: &str) -> Result<()> {
         self.storage.put(path, Vec::new(), true).await
     }
@@ -281,18 +240,11 @@ impl Shared {
         let mut cause = String::new();
         for _ in 0..2 {
             match self.confirmed(&ask).await {
-                Err(Error::Storage(its)) if matches!(self.label().await, Ok(Some(_))) => {
-                    cause = its
-                }
+                Err(Error::Storage(its)) if self.check_present().await.is_ok() => cause = its,
                 answer => return answer.map(Ok),
             }
         }
         Ok(Err(cause))
-    }
-
-    async fn check_present(&self) -> Result<()> {
-        let away = || format!("{} no longer has its {LABEL}. Is its storage there?", self.location);
-        self.storage.find(LABEL).await?.ok_or_else(|| Error::Storage(away()))
     }
 
     async fn list(&self, within: &str, steps: Arc<AtomicU64>) -> Result<Vec<Entry>> {
@@ -310,6 +262,10 @@ impl Vm {
 
     pub fn location(&self) -> &Location {
         &self.shared.location
+    }
+
+    pub fn repository(&self) -> Repository {
+        Repository(self.shared.clone())
     }
 
     /// It rises for as long as the work of this handle, or of a clone of it, gets anywhere.
@@ -359,7 +315,7 @@ impl Vm {
         match self.get(&path, Some(&receipt), parse_root).await? {
             Some(found) => {
                 if found.is_mended {
-                    self.report_mended(&path, self.try_writing(self.put_back(&found)).await);
+                    self.shared.report_mended(&path, self.try_writing(self.put_back(&found)).await);
                 }
                 Ok(found)
             }
@@ -383,6 +339,7 @@ impl Vm {
     /// The next [sweep](Self::sweep) frees what only this backup has.
     pub async fn delete(&self, id: BackupId) -> Result<()> {
         let receipt = format!("{id}{RECEIPT}");
+        self.anchor().await;
         self.delete_root(&receipt).await?;
         self.delete_root(&id.to_string()).await?;
         // Its maker or a verifier may have stored it between the two, and still have seen the manifest.
@@ -390,6 +347,17 @@ impl Vm {
             self.delete_root(&receipt).await?;
         }
         Ok(())
+    }
+
+    /// Comes before a root is deleted, and after each backup, since a bucket may be full by then. If it
+    /// fails, a sweep may free less.
+    pub(crate) async fn anchor(&self) {
+        let (path, shared) = (self.root_path(ANCHOR), &self.shared);
+        if let Storage::Bucket(_) = shared.storage
+            && matches!(shared.confirmed(|| shared.storage.find(&path)).await, Ok(None))
+        {
+            drop(shared.put_empty(&path).await);
+        }
     }
 
     /// Comes before any data is stored.
@@ -410,7 +378,7 @@ impl Vm {
             return Err(Error::Overtaken("this backup was deleted as it was made"));
         }
         // The handle may be on a folder that has been unmounted, or that the path no longer leads to.
-        let there = Repository(self.shared.clone()).afresh();
+        let there = self.repository().afresh();
         there.check(false).await?;
         let moved =
             Error::Overtaken("the repository has been moved or replaced during this backup");
@@ -418,7 +386,16 @@ impl Vm {
     }
 
     pub(crate) async fn roots(&self) -> Result<Roots> {
-        Ok(Roots::of(self.shared.list(&self.root_path(""), self.steps.clone()).await?))
+        let path = self.root_path("");
+        let list =
+            async || self.shared.storage.list(&path, self.steps.clone()).await.map(Roots::of);
+        let roots = list().await?;
+        if !roots.is_empty() {
+            return Ok(roots);
+        }
+        // As for any other absence.
+        self.shared.check_present().await?;
+        list().await
     }
 
     /// The names of the holds. Storage that is away may show none.
@@ -428,9 +405,16 @@ impl Vm {
     }
 
     /// The folder of roots is made before any data is stored, and is never deleted.
-    pub(crate) async fn check_folder_of_roots(&self) -> Result<()> {
+    pub(crate) async fn check_folder_of_roots(&self, listed: &Roots) -> Result<()> {
         let (path, storage) = (self.root_path(""), &self.shared.storage);
-        let Storage::Folder(_) = storage else { return Ok(()) };
+        if let Storage::Bucket(_) = storage {
+            let sign = "is missing, and so nothing of this VM is freed. Does the bucket show all that it \
+                        has? If this VM's backups are gone for good, store an empty object of that name";
+            return listed
+                .is_anchored
+                .then_some(())
+                .ok_or_else(|| Error::damaged(path + ANCHOR, sign));
+        }
         let sign = "is missing, and so nothing of this VM is freed. Put that folder back. If its backups \
                     are gone for good, make an empty one";
         storage.find(&path).await?.ok_or_else(|| Error::damaged(path.trim_end_matches('/'), sign))
@@ -466,7 +450,15 @@ impl Vm {
 
     pub(crate) async fn delete_root(&self, name: &str) -> Result<()> {
         let path = self.root_path(name);
-        let deleted = self.shared.for_one_object(|| self.shared.storage.delete(&path)).await?;
+        let delete = || self.shared.for_one_object(|| self.shared.storage.delete(&path));
+        let mut deleted = delete().await?;
+        // A bucket may fail every call for an object that has rotted, but for one that replaces it.
+        if deleted.is_err()
+            && matches!(self.shared.storage.find(&path).await, Err(Error::Storage(_)))
+            && self.shared.put_empty(&path).await.is_ok()
+        {
+            deleted = delete().await?;
+        }
         deleted
             .map(drop)
             .map_err(|cause| Error::damaged(path, format!("can't be deleted: {cause}")))
@@ -607,7 +599,7 @@ impl Vm {
         let found = found.ok_or_else(|| Error::damaged(&path, MISSING))?;
         if found.is_mended {
             let is_put_back = self.try_writing(self.put_bytes(&path, found.stored.clone())).await;
-            self.report_mended(&path, is_put_back);
+            self.shared.report_mended(&path, is_put_back);
         }
         Ok(found)
     }
@@ -662,13 +654,6 @@ impl Vm {
         self.step();
         Ok(bytes)
     }
-}
-
-/// Whether a label's id, which is not ours, is no other key's either. Those of two keys agree in half of
-/// their digits about once in 500,000 times.
-fn is_damaged_id(found: &str, ours: &str) -> bool {
-    let agreeing = found.bytes().zip(ours.bytes()).filter(|(a, b)| a == b).count();
-    2 * agreeing >= ours.len() || found.len() != ours.len() || hex::decode(found).is_err()
 }
 
 fn parse_root<T: DeserializeOwned>(_: &Sealer, contents: Vec<u8>) -> Option<T> {

@@ -164,8 +164,19 @@ struct Link {
     is_full: bool,
     /// Reads of this object's first sector fail.
     bad_sector: Option<Path>,
+    /// Nor can it be deleted, until it is replaced by an empty one.
+    is_stuck: bool,
+    /// Whether a call finds nothing at this path.
+    hides: Option<Hiding>,
     paused: Arc<Notify>,
     woken: Arc<Notify>,
+}
+
+#[derive(Clone, Debug)]
+enum Hiding {
+    Folder(&'static str),
+    /// Each call but those for the label, if this draws so.
+    AtRandom(Arc<Mutex<Pcg64>>),
 }
 
 impl Link {
@@ -180,6 +191,8 @@ impl Link {
             nowhere: Arc::default(),
             is_full: false,
             bad_sector: None,
+            is_stuck: false,
+            hides: None,
             paused,
             woken,
         }
@@ -207,6 +220,23 @@ impl Link {
             _ => {}
         }
         Ok(&self.store)
+    }
+
+    async fn pass_to(&self, path: &Path) -> os::Result<&InMemory> {
+        let is_hidden = match &self.hides {
+            Some(Hiding::Folder(folder)) => path.as_ref().starts_with(folder),
+            Some(Hiding::AtRandom(random)) => {
+                path.as_ref().starts_with("vms") && random.lock().random_bool(0.3)
+            }
+            None => false,
+        };
+        if is_hidden { Ok(&self.nowhere) } else { self.pass().await }
+    }
+
+    async fn is_stuck_at(&self, path: &Path) -> bool {
+        self.is_stuck
+            && self.bad_sector.as_ref() == Some(path)
+            && self.store.head(path).await.is_ok_and(|it| it.size > 0)
     }
 
     /// Runs `work` until it is paused, unless it ends first.
@@ -268,7 +298,7 @@ impl ObjectStore for Link {
         if self.bad_sector.as_ref() == Some(at) && !is_beyond {
             return Err(os::Error::Generic { store: "link", source: "bad sector".into() });
         }
-        self.pass().await?.get_opts(at, how).await
+        self.pass_to(at).await?.get_opts(at, how).await
     }
 
     fn delete_stream(
@@ -278,7 +308,12 @@ impl ObjectStore for Link {
         let this = self.clone();
         let delete = move |path| {
             let this = this.clone();
-            async move { this.pass().await?.delete(&path).await.map(|()| path) }
+            async move {
+                if this.is_stuck_at(&path).await {
+                    return Err(os::Error::Generic { store: "link", source: "stuck".into() });
+                }
+                this.pass().await?.delete(&path).await.map(|()| path)
+            }
         };
         paths.and_then(delete).boxed()
     }
@@ -291,7 +326,7 @@ impl ObjectStore for Link {
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> os::Result<os::ListResult> {
-        self.pass().await?.list_with_delimiter(prefix).await
+        self.pass_to(&prefix.cloned().unwrap_or_default()).await?.list_with_delimiter(prefix).await
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, how: os::CopyOptions) -> os::Result<()> {
@@ -316,8 +351,15 @@ async fn of_two_that_begin_a_repository_at_once_with_different_keys_only_one_ope
     }
 }
 
+/// All but the anchor, which is empty and stays for good.
 async fn paths(store: &dyn ObjectStore) -> Vec<Path> {
-    store.list(None).map_ok(|it| it.location).try_collect().await.unwrap()
+    let all: Vec<_> = store.list(None).map_ok(|it| it.location).try_collect().await.unwrap();
+    all.into_iter().filter(|it| it.as_ref() != "vms/vm/backups/anchor").collect()
+}
+
+/// What is left once every backup is deleted.
+fn label_and_parity() -> [Path; 2] {
+    ["baton-backups.json", "baton-backups.json.parity"].map(Path::from)
 }
 
 fn key() -> Option<Key> {
@@ -374,7 +416,7 @@ async fn backups_of_random_changes_restore_and_update_a_standby_whichever_others
             vm.delete(backup.id).await.unwrap();
         }
         vm.sweep(ABANDON_AFTER).await.unwrap();
-        assert_eq!(paths(&store).await, [Path::from("baton-backups.json")]);
+        assert_eq!(paths(&store).await, label_and_parity());
     }
 }
 

@@ -162,6 +162,7 @@ impl Vm {
         for name in unfinished.into_iter().map(|it| it.0).chain([hold.name(), last.name()]) {
             drop(self.delete_root(&name).await);
         }
+        tokio::join!(self.anchor(), self.protect_label());
         Ok(manifest)
     }
 }

@@ -6,7 +6,7 @@
 use std::slice;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::{Found, RECEIPT, Vm};
+use super::{Found, RECEIPT, Shared, Vm};
 use crate::hold::Kept;
 use crate::parity::{self, Parity, SHARD_BYTES};
 use crate::storage::{Storage, until_failure};
@@ -99,13 +99,15 @@ impl Vm {
         self.is_read_only.fetch_or(matches!(written, Err(Error::Denied(_))), Relaxed);
         written.is_ok()
     }
+}
 
+impl Shared {
     pub(super) fn report_mended(&self, path: &str, is_put_back: bool) {
         let outcome = match is_put_back {
             true => "has been mended from its parity",
             false => "was read with the help of its parity",
         };
-        if let Some(report) = self.shared.on_mended.get() {
+        if let Some(report) = self.on_mended.get() {
             report(&format!("the repository's object {path} was damaged, and {outcome}"));
         }
     }

@@ -57,6 +57,37 @@ async fn a_bucket_that_seems_empty_for_any_part_of_a_pruning_loses_nothing_that_
     .await;
 }
 
+/// L900.
+#[tokio::test]
+async fn a_bucket_that_shows_its_label_and_hides_the_rest_loses_nothing_that_is_kept() {
+    let whole = Arc::new(InMemory::new());
+    let kept = with_namesake(&open(whole.clone(), None).await.unwrap()).await;
+    let at_random = |seed| Hiding::AtRandom(Arc::new(Mutex::new(Pcg64::seed_from_u64(seed))));
+    for hiding in [Hiding::Folder("vms/vm/backups")].into_iter().chain((0..400).map(at_random)) {
+        let store = Arc::new(whole.fork());
+        let link = Link { hides: Some(hiding), ..Link::new(&store, false) };
+        drop(prune(&link.open(i64::MAX).await).await);
+        let vm = open(store, None).await.unwrap();
+        for (id, blocks) in &kept {
+            assert!(restore(&vm, *id).await.unwrap() == *blocks);
+        }
+    }
+}
+
+/// L900. An earlier release has stored no anchor.
+#[tokio::test]
+async fn the_deletion_of_a_vms_last_backup_frees_all_of_its_data_in_a_bucket() {
+    let store = Arc::new(InMemory::new());
+    let vm = open(store.clone(), None).await.unwrap();
+    with_namesake(&vm).await;
+    store.delete(&"vms/vm/backups/anchor".into()).await.unwrap();
+    for id in vm.listed().await.unwrap() {
+        vm.delete(id).await.unwrap();
+    }
+    let swept = vm.sweep(ABANDON_AFTER).await.unwrap();
+    assert!(swept.freed_bytes > 0 && swept.kept_bytes == 0);
+}
+
 /// L901, L1146.
 #[tokio::test]
 async fn a_bucket_that_seems_empty_for_a_time_fails_a_reader_but_never_misleads_it() {

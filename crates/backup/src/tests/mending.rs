@@ -121,7 +121,7 @@ async fn parity_is_freed_after_another_has_deleted_its_object() {
         store.delete(&path).await.unwrap();
     }
     assert!(vm.sweep(ABANDON_AFTER).await.unwrap().freed_bytes > 0);
-    assert_eq!(paths(&store).await, [Path::from("baton-backups.json")]);
+    assert_eq!(paths(&store).await, label_and_parity());
 }
 
 #[tokio::test]
@@ -227,6 +227,51 @@ async fn a_label_with_any_bit_flipped_is_named_and_the_right_key_is_not_blamed()
     }
 }
 
+/// W941.
+#[tokio::test]
+async fn a_label_with_any_bit_flipped_is_mended_once_a_backup_or_a_verify_has_given_it_parity() {
+    for (key, verifies) in [(None, false), (key(), true)] {
+        let (store, path) = (Arc::new(InMemory::new()), Path::from("baton-backups.json"));
+        let vm = open(store.clone(), key.clone()).await.unwrap();
+        match verifies {
+            true => drop(vm.verify(&[], Arc::new(())).await.unwrap()),
+            false => drop(Model::default().back_up(&vm, None).await.unwrap()),
+        }
+        let whole = read(&store, &path).await;
+        for bit in 0..8 * whole.len() {
+            let mut label = whole.clone();
+            label[bit / 8] ^= 1 << (bit % 8);
+            store.put(&path, label.into()).await.unwrap();
+            open(store.clone(), key.clone()).await.unwrap();
+            assert_eq!(read(&store, &path).await, whole);
+        }
+    }
+}
+
+/// W941.
+#[tokio::test]
+async fn a_backup_restores_though_the_label_can_be_neither_read_nor_put_back() {
+    let store = Arc::new(InMemory::new());
+    let (_, [(backup, blocks), _]) = two_backups(&open(store.clone(), None).await.unwrap()).await;
+    let bad_sector = Some(Path::from("baton-backups.json"));
+    let vm = Link { bad_sector, is_full: true, ..Link::new(&store, false) }.open(i64::MAX).await;
+    assert!(restore(&vm, backup.id).await.unwrap() == blocks);
+    assert_eq!(vm.repository().vm("other").unwrap().listed().await.unwrap(), []);
+}
+
+/// L1141.
+#[tokio::test]
+async fn a_rotten_manifest_that_a_bucket_refuses_to_delete_is_replaced_first() {
+    let store = Arc::new(InMemory::new());
+    let (_, [(kept, _), (rotten, _)]) =
+        two_backups(&open(store.clone(), None).await.unwrap()).await;
+    let bad_sector = Some(Path::from(format!("vms/vm/backups/{}", rotten.id)));
+    let vm = Link { bad_sector, is_stuck: true, ..Link::new(&store, false) }.open(i64::MAX).await;
+    vm.delete(rotten.id).await.unwrap();
+    assert_eq!(vm.listed().await.unwrap(), [kept.id]);
+    assert!(vm.sweep(ABANDON_AFTER).await.unwrap().freed_bytes > 0);
+}
+
 /// W1142.
 #[tokio::test]
 async fn an_object_of_which_a_bucket_sends_only_a_part_is_mended() {
@@ -267,6 +312,6 @@ async fn a_mended_manifest_is_put_back_unless_its_backup_is_deleted_meanwhile() 
         if link.around(slow.manifest(id), quick.delete(id)).await.1.is_none() {
             return assert_eq!(read(&store, &path).await, whole);
         }
-        assert_eq!(paths(&store).await, [Path::from("baton-backups.json")], "at call {calls}");
+        assert_eq!(paths(&store).await, label_and_parity(), "at call {calls}");
     }
 }
