@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -14,14 +14,17 @@ An independent tester.
 
 ## Cause
 
-`remote::client` (`baton/src/remote.rs`) reads the file once. `standby follow` would fare the same. The CSI driver was not looked at.
+`remote::client` (`baton/src/remote.rs`) reads the file once. `standby follow` would fare the same.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+The client reads the file again at each handshake. If it is away or has no certificate, the last contents count.
+To read it only after a failure would have gone on trusting an authority that was taken out of the file.
 
-Read the file again after a failed handshake.
+## What it cost
 
-## Test
+One read of a small file for each connection.
 
-The case [`worker_keeps_its_first_ca`](../../crates/baton/tests/cases/worker_keeps_its_first_ca.sh) is expected to fail.
+## Tests
+
+The case [`worker_keeps_its_first_ca`](../../crates/baton/tests/cases/worker_keeps_its_first_ca.sh).

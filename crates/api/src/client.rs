@@ -801,9 +801,13 @@ fn schedule_path(vm: Option<&str>) -> Result<String, Error> {
 
 /// The settings of a client that trusts these authorities, and no others.
 pub fn tls_trusting(ca_pem: &[u8]) -> Result<rustls::ClientConfig, Error> {
+    roots_in(ca_pem).map(tls_with_roots)
+}
+
+pub(crate) fn roots_in(ca_pem: &[u8]) -> Result<rustls::RootCertStore, Error> {
     let mut roots = rustls::RootCertStore::empty();
     roots.add_parsable_certificates(CertificateDer::pem_slice_iter(ca_pem).flatten());
-    if roots.is_empty() { Err(Error::Authority) } else { Ok(tls_with_roots(roots)) }
+    if roots.is_empty() { Err(Error::Authority) } else { Ok(roots) }
 }
 
 fn tls_with_roots(roots: rustls::RootCertStore) -> rustls::ClientConfig {

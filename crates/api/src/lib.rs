@@ -1,6 +1,7 @@
 //! The JSON types of Baton's HTTP API, and a [`Client`] for it. Every call is safe to repeat.
 
 mod attachment;
+mod authority_file;
 mod backup;
 mod capacity;
 mod catalog;
@@ -17,6 +18,7 @@ mod version;
 mod volume;
 
 pub use attachment::*;
+pub use authority_file::*;
 pub use backup::*;
 pub use capacity::*;
 pub use catalog::*;

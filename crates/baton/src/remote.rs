@@ -156,7 +156,8 @@ pub fn client(apis: &[String], token: &str, ca: Option<&Path>) -> Result<Client,
     match (apis.iter().find(is_https), ca) {
         (None, _) => Ok(Client::new(apis, token)),
         (Some(_), Some(ca)) => {
-            Ok(Client::with_authority(apis, token, &fs::read(ca).map_err(Error::file(ca))?)?)
+            let pem = fs::read(ca).map_err(Error::file(ca))?;
+            Ok(Client::with_tls(apis, token, baton_api::tls_trusting_file(ca, &pem)?))
         }
         (Some(api), None) => {
             Err(Error::Usage(format!("set BATON_CA to the cluster's ca.pem, to trust {api}")))
