@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,15 @@ The controller went back to 0.3.0 during an import. That copied everything, then
 
 The command chooses how to end the filling when it begins, by what that controller offers (`baton/src/filler.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+A call that is refused for its mark is made again without. That alone would leave the volume marked, and refused after the upgrade.
+So the command also takes a snapshot, `finished.FILLER.ID`. A controller of this release that finds one as it starts finishes the volume, and deletes the snapshot.
 
-End it in a way that the cluster's version has.
+## What it cost
 
-## Test
+Until the upgrade that snapshot takes room, as the volume is overwritten.
 
-The case [`rollback_fails_an_import`](../../crates/baton/tests/cases/rollback_fails_an_import.sh) is expected to fail.
+## Tests
+
+`an_import_that_ends_under_a_controller_that_is_rolled_back_is_whole_after_the_upgrade_too`, and the case [`rollback_fails_an_import`](../../crates/baton/tests/cases/rollback_fails_an_import.sh).

@@ -228,6 +228,14 @@ pub fn filler_for_vm(vm: &str) -> String {
     format!("unfinished-import-{:016x}", baton_proto::checksum(vm.as_bytes()))
 }
 
+pub const FINISH_PREFIX: &str = "finished.";
+
+/// A controller of release 0.3.0 can't take a filler's mark off a volume. So the filler leaves a snapshot
+/// of this name, by which a later release does.
+pub fn finish_snapshot(filler: &str, volume_id: u64) -> String {
+    format!("{FINISH_PREFIX}{filler}.{volume_id}")
+}
+
 pub const STANDBY_PREFIX: &str = "standby-";
 
 /// Whether this names a standby's id, or the attachment and the snapshot of one of its updates.

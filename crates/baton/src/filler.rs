@@ -1,6 +1,6 @@
 //! New volumes that a restore or an import fills. Nothing else can attach or snapshot them meanwhile.
 
-use baton_api::{Client, Meant, NewSnapshot, NewVolume, Versions, Volume, VolumeChange};
+use baton_api::{Client, Code, Meant, NewSnapshot, NewVolume, Versions, Volume, VolumeChange};
 use baton_proto::Version;
 use baton_proto::limits::{BLOCK_BYTES, SECTOR_BYTES};
 
@@ -52,34 +52,57 @@ impl<'a> Filler<'a> {
 
     /// Fails if the volume exists, unless this run has made it.
     pub async fn create(&self, name: &str, bytes: u64, beside: Option<&str>) -> Result<Volume> {
-        let new = NewVolume {
+        let new = |unfinished| NewVolume {
             name: name.into(),
             size_bytes: Some(bytes),
             from: None,
             creator: Some(self.name.clone()),
-            unfinished: self.marks,
+            unfinished,
             beside: beside.map(Into::into),
         };
-        self.api.create(&new).await
+        self.marking(async |marks| self.api.create(&new(marks)).await).await
     }
 
     pub async fn take_snapshot(&self, name: &str, volume: &Volume) -> Result<()> {
-        let (volumes, creator) = (vec![volume.name.clone()], self.marks.then(|| self.name.clone()));
-        self.api
-            .take(&NewSnapshot { name: name.into(), volumes, creator, apart: false })
-            .await
-            .map(drop)
+        let new = |marks: bool| NewSnapshot {
+            name: name.into(),
+            volumes: vec![volume.name.clone()],
+            creator: marks.then(|| self.name.clone()),
+            apart: false,
+        };
+        self.marking(async |marks| self.api.take(&new(marks)).await).await.map(drop)
     }
 
     /// Gives a volume that is whole its settings, and with them clears its mark.
     pub async fn finish(&self, volume: &Volume, settings: VolumeChange) -> Result<()> {
         let can_follow = has_marks(self.api).await?;
         let follows = settings.follows.filter(|_| can_follow);
-        let change = VolumeChange { finished: self.marks, follows, ..settings };
-        if change != VolumeChange::default() {
-            self.api.meaning(Meant::id(volume.id)).change_volume(&volume.name, &change).await?;
+        let change = VolumeChange { follows, ..settings };
+        let finish = async |finished| {
+            let change = VolumeChange { finished, ..change.clone() };
+            if change != VolumeChange::default() {
+                self.api.meaning(Meant::id(volume.id)).change_volume(&volume.name, &change).await?;
+            }
+            Ok(finished)
+        };
+        if !self.marking(finish).await? && volume.unfinished && self.marks {
+            let name = baton_api::finish_snapshot(&self.name, volume.id);
+            self.take_snapshot(&name, volume).await?;
+            eprintln!(
+                "warning: a controller has been rolled back. The snapshot {name} shows that {} is \
+                 whole, and goes by itself at the upgrade",
+                volume.name
+            );
         }
         Ok(())
+    }
+
+    /// Makes a call with its mark, or else without, since the controller may have been rolled back.
+    async fn marking<T>(&self, call: impl AsyncFn(bool) -> Result<T>) -> Result<T> {
+        match call(self.marks).await {
+            Err(error) if self.marks && error.code() == Some(Code::Malformed) => call(false).await,
+            answer => answer,
+        }
     }
 }
 

@@ -201,6 +201,7 @@ async fn work(controller: &Arc<Controller>, config: &Config, ready: &AtomicBool)
     parts.spawn(controller.calls.hosts.last_writes().clone().watch_hosts());
     parts.spawn(controller.calls.schedules.clone().run());
     parts.spawn(controller.standby_guard.clone().run());
+    parts.spawn(crate::volumes::v20::run(controller.catalog.clone(), controller.calls.clone()));
     parts.spawn(controller.deposits.clone().run());
     parts.spawn(controller.reconciler.clone().run());
     match config.etcd.is_empty() {

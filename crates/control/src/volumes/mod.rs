@@ -6,4 +6,5 @@ pub mod deletion;
 pub mod gathering;
 pub mod last_copies;
 pub mod v18;
+pub mod v20;
 pub mod views;

@@ -207,3 +207,31 @@ fn a_command_on_the_host_of_a_copied_cluster_writes_nothing_there() {
         copy.baton("volume delete db").ok();
     }
 }
+
+/// H971.
+#[test]
+fn an_import_that_ends_under_a_controller_that_is_rolled_back_is_whole_after_the_upgrade_too() {
+    let (pair, site) = (Pair::at_version(20, ""), Site::new(None));
+    pair.upgrade();
+    let (cluster, link) = (&pair.second, pair.folder.path().join("baton"));
+    let install = |program: &std::path::Path| {
+        cluster.process("c1").stop().unwrap();
+        fs::remove_file(&link).unwrap();
+        std::os::unix::fs::symlink(program, &link).unwrap();
+        cluster.revive("c1");
+    };
+    let mut import = site.command(cluster, "volume import db - --size 48M --host h1");
+    let mut import = import.stdin(std::process::Stdio::piped()).spawn().unwrap();
+    let mut pipe = import.stdin.take().unwrap();
+    pipe.write_all(&[vec![7; 4096], vec![0; 47 * MIB as usize - 4096]].concat()).unwrap();
+    wait_until("it had begun", || cluster.api.get("volumes/db").body["attachment"].is_string());
+    install(&build_for(20));
+    pipe.write_all(&vec![0; MIB as usize]).unwrap();
+    drop(pipe);
+    assert!(import.wait().unwrap().success());
+
+    install(BATON.as_ref());
+    wait_until("its snapshot was gone", || count(cluster, "snapshots") == 0);
+    let mut disk = Client::connect(&attach(cluster, "vm", &["db"])["db"]).unwrap();
+    assert_eq!(disk.read(0, 4096).unwrap(), [7; 4096]);
+}
