@@ -154,6 +154,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [What a job vouches for](what-a-job-vouches-for.md): when a scheduled backup counts as on time.
 - [A backup has its VM's detached disks](a-vms-detached-disks.md), since they come and go one at a time.
 - [A backup job changes in the commit that changes its VM](a-backup-job-follows-its-vm.md), and not at the next survey.
+- [Each volume that leaves a VM is owed a backup](what-a-volume-is-owed.md), and its log says so.
 - [Who runs backups](backup-schedules.md): workers that alone have the keys; and standbys.
 - [Other hypervisors' images](foreign-images.md): headers are read before qemu-img sees them.
 - [Backups](backups.md): chains of plain qcow2 files, written by stock tools.

@@ -1715,6 +1715,17 @@ These took a crash of the agent as the way to close a guest's connection, which 
 
 The case `replay_undoes_another_connections_write` demanded that the second write be acknowledged while the first was under way, which is the cause of the bug. It now sends that write aside, and fails as before if it was acknowledged and is lost.
 `a_record_is_not_whole_while_a_replay_would_undo_a_rivals_write` tested the earlier fix. The same assertions now hold for the record of the write that waits.
+## Last backups, and disks that move between standbys
+
+The first three asserted the bug itself. Nobody else has read these changes yet.
+
+| Test | What it does now |
+| --- | --- |
+| `a_stopped_vms_last_writes_are_backed_up_unless_it_is_deleted` | The job must stay until the last volume is deleted, where it had to end with the first (L906). |
+| `a_disk_that_moves_to_another_vm_passes_to_its_standby` | The first try must succeed and keep the former copy, where it had to fail (H1149). |
+| `two_vms_that_swap_disks_stop_neither_standby` | The first round must succeed, where it had to fail (H1149). |
+| Three unit tests of an emptied repository | It holds the label and its parity. The helper `paths` leaves out the empty anchor (W941, L900). |
+| Two unit tests in `membership.rs` | Their manifests say with `is_saved` what the disk's presence said before (L1163). |
 
 ## A second reading of the changes since a19f3874
 

@@ -18,12 +18,15 @@ The first VM's standby kept the volume until the update after the one that dropp
 
 ## Fix
 
-A standby that needs the name takes it from another that no longer does. That one's copy is kept as `NAME.former-ID`. While the other's last backup still has the disk, the error names that standby and the way on.
+A standby that needs the name takes it from another that no longer does. That one's copy is kept as `NAME.former-ID`.
+
+It need not wait for the other VM's next backup. A volume has one VM at a time, so a later backup by the same cluster shows that the disk has moved, or that the VM has a new name.
+A backup with `--snapshot`, or of a volume by itself, shows no such thing. For those the error names the other standby and the way on.
 
 ## What it cost
 
-The second standby still waits for the first VM's next backup. The former copy stays until an operator deletes it.
+The former copy stays until an operator deletes it. If the first standby is promoted before its own next update, that copy must be attached in the disk's place, and the promotion says so.
 
 ## Tests
 
-`a_disk_that_moves_to_another_vm_passes_to_its_standby`.
+`a_disk_that_moves_to_another_vm_passes_to_its_standby` and `a_vm_that_is_attached_under_a_new_name_gets_its_standbys_volumes`.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,14 @@ A VM lent a disk to another for one backup, and its standby's cluster rebuilt it
 
 `used_volume` (`baton/src/backups/standby.rs`) drops the former disk from the record, but leaves the volume under its name. `prepare` then finds the name taken.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+The volume is renamed to `NAME.former-ID` before it is dropped, unless it is attached or a VM is known to have had it.
 
-Rename it to `NAME.former-ID` when it is dropped.
+## What it cost
 
-## Test
+That copy stays until an operator deletes it.
 
-The case [`former_disk_stops_a_standby`](../../crates/baton/tests/cases/former_disk_stops_a_standby.sh) is expected to fail.
+## Tests
+
+`a_former_disk_that_returns_after_a_rebuild_does_not_stop_a_standby`, and the case [`former_disk_stops_a_standby`](../../crates/baton/tests/cases/former_disk_stops_a_standby.sh).

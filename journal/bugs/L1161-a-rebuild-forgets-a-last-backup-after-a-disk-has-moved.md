@@ -26,4 +26,4 @@ After a rebuild, a VM that is partly deleted may get a last backup of the rest.
 
 ## Tests
 
-The unit test `a_vm_is_gone_only_without_a_volume_that_it_is_known_to_have_had_at_its_stop`, and the case [`rebuild_after_a_moved_disk`](../../crates/baton/tests/cases/rebuild_after_a_moved_disk.sh).
+The unit test `a_vm_has_lost_only_a_volume_that_it_is_known_to_have_had_at_its_stop`, and the case [`rebuild_after_a_moved_disk`](../../crates/baton/tests/cases/rebuild_after_a_moved_disk.sh).

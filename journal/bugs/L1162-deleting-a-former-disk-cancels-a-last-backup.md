@@ -18,7 +18,7 @@ Until its next backup, a VM that has gained a disk keeps in its job the volumes 
 
 ## Fix
 
-From version 22 a job records the volumes that its VM last ran with, and only the loss of one of those ends it (`Job::is_gone_with`). Where that is not known, and the job may hold former disks, whatever is left is backed up. That rule alone was tried first, but a VM that was really deleted then kept its job.
+From version 22 a job records the volumes that its VM last ran with, and only the loss of one of those counts (`Job::lost_with`). Where that is not known, and the job may hold former disks, whatever is left is backed up. That rule alone was tried first, but a VM that was really deleted then kept its job.
 
 ## What it cost
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed for a stopped VM. By reading, a running VM still drops an unplugged disk that has been unavailable for two backups an hour apart.
+Fixed.
 
 ## Who found it
 
@@ -20,6 +20,8 @@ The backup in between notes the disk as unplugged, though it lacks it. `Members:
 
 A stopped VM's last backup insists on each disk whose last writes the previous backup lacks. It fails, `status` says so, and it is tried again every 15 s, not every 5 minutes.
 
+A manifest notes whether any backup has an unplugged disk's last writes. Until one has, the disk stays in a running VM's backups, however long it is away. After the first hour it is listed in `never_included`, so that it stops neither standbys nor restores by name.
+
 ## What it cost
 
 While that disk is unavailable and not deleted, the other disks get no last backup either.
@@ -27,3 +29,5 @@ While that disk is unavailable and not deleted, the other disks get no last back
 ## Tests
 
 The unit test `a_last_backup_insists_on_a_disk_whose_last_writes_are_in_none`, and the case [`last_backup_gives_up_on_a_disk`](../../crates/baton/tests/cases/last_backup_gives_up_on_a_disk.sh).
+
+For a running VM, `an_unplugged_disk_stays_until_a_backup_has_it_and_is_named_after_that`.

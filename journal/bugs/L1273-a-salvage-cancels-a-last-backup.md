@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. By reading, a rebuild of the catalog between the salvage and the backup still forgets that the new volume is the VM's.
+Fixed.
 
 ## Who found it
 
@@ -20,6 +20,8 @@ The salvaged volume has a new id and named no VM. So the job took the old one fo
 
 The new volume inherits the old one's last VM, and its place in the job. That is in the salvage's commit, or if the old one is still attached, in the commit in which it leaves. See [the decision](../a-backup-job-follows-its-vm.md).
 
+In a rebuild, a salvaged volume that has no label inherits that of the one that it replaces, or else the name of its last owner. A survey then gives it a label of its own. If it had no second node yet, the job waits until the rebuild has recorded the salvage again.
+
 ## What it cost
 
 Nothing.
@@ -27,3 +29,5 @@ Nothing.
 ## Tests
 
 `a_salvaged_volume_takes_its_place_in_the_last_backup`, and the case [`salvage_cancels_a_last_backup`](../../crates/baton/tests/cases/salvage_cancels_a_last_backup.sh).
+
+Also `a_salvaged_volume_is_in_the_last_backup_after_a_rebuild`.

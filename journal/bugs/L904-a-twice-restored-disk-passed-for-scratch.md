@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+Fixed, except for a disk that is replaced twice by empty volumes.
 
 ## Who found it
 
@@ -33,7 +33,12 @@ Scratch disks that are clones of a template keep the backups of each boot, as do
 
 A disk that is replaced twice by empty volumes is still scratch, whatever is then written to them. An import by 0.3.0 leaves no mark, and so passes for empty.
 
+No rule can tell such a disk from scratch. Both are created empty, written by the VM, and replaced under one name, so their manifests are alike. H176's test demands that those backups expire.
+A disk that has outlived a restart of its VM could be spared, but a data disk need not have. Only the operator's word, or keeping every scratch disk's backups, would end it.
+
 ## Tests
 
 `a_disk_is_scratch_only_if_it_and_both_of_its_replacements_began_blank`, `a_disk_that_is_replaced_by_one_with_data_is_not_taken_for_scratch`, `the_backup_of_a_stopped_vm_pushes_out_no_scheduled_one`,
 `a_stopped_vms_last_backup_leaves_the_scheduled_one_before_it` and `a_backup_without_identities_outlives_a_namesake_that_has_resumed_its_run`.
+
+For what is left, `a_data_disk_that_is_replaced_twice_by_empty_volumes_keeps_its_last_backup` is expected to fail.

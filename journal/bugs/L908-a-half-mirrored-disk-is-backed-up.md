@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+Fixed for `move-in` and for the guide's recipe.
 
 ## Who found it
 
@@ -25,6 +25,13 @@ Before version 21 the creator is an import's name that is made from the VM's, an
 
 At version 20, `move-in` needs controllers of this release. An older one refuses the attachment, and the command deletes its volumes.
 
+## What is left
+
+A mirror that is begun by hand, to a volume with no mark, is backed up half done. Baton sees an attached volume that gets writes, as it does for a guest that installs itself. Only QEMU knows of the job, and no agent has a plain QEMU's monitor.
+To hold back the first backup of each new volume would only move the window, and delay every other VM's.
+
 ## Tests
 
 `a_half_copied_disk_is_not_snapshotted_at_version_20` and `the_guides_mirror_is_not_snapshotted_until_it_is_finished`.
+
+For what is left, `a_half_mirrored_disk_that_nobody_has_marked_is_not_backed_up` is expected to fail.

@@ -28,6 +28,13 @@ An independent tester.
 
 A piped image that is meant to be shorter than its partition table says needs `--size`. One that ends within a sector must come from a file.
 
+## What is left
+
+A pipe that breaks at the end of a sector brings the same bytes, and the same end, as a whole image of that length. If the disk states no length, the only cure is to refuse every such pipe without `--size`.
+The control of `import_of_broken_pipe` is such a pipe, and must import, as it does in 0.4.0.
+
 ## Tests
 
 The cases [`import_of_broken_pipe`](../../crates/baton/tests/cases/import_of_broken_pipe.sh), [`sparse_ova_imports_garbage`](../../crates/baton/tests/cases/sparse_ova_imports_garbage.sh) and [`cut_vhdx_is_imported`](../../crates/baton/tests/cases/cut_vhdx_is_imported.sh), and `an_image_is_imported_from_a_pipe_and_one_of_the_wrong_length_leaves_nothing`.
+
+For what is left, `a_pipe_that_breaks_at_the_end_of_a_sector_is_not_imported` is expected to fail.

@@ -60,6 +60,10 @@ pub struct BackupJob {
     /// The VM's volumes that are detached, and that this backup must have. Only the answer to a claim has them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub volumes: Vec<String>,
+    /// Those of them that a stopped VM has lost since, to a deletion or to another VM. The backup lists
+    /// them as left out. Only the answer to a claim has them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost: Vec<String>,
     /// This period has had its backup, which this one must not push out. Only the answer to a claim says so.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub extra: bool,

@@ -69,6 +69,9 @@ pub struct Unplugged {
     pub revision: u64,
     /// The [`Origin::created`] of the first backup that found it so.
     pub since: String,
+    /// This backup or an earlier one has its last writes.
+    #[serde(default)]
+    pub is_saved: bool,
 }
 
 /// The part of a manifest that gives a backup its place in the [history](crate::history).

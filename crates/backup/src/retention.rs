@@ -61,11 +61,12 @@ impl Vm {
             match self.check_known(backup).and_then(|()| self.manifest(id)).await {
                 // Either it has been deleted, or nothing tells what it holds.
                 Err(Error::NotFound(_)) => drop(kept.insert(id)),
-                // Its folder may have returned just as its receipt was looked for.
-                Err(Error::Damaged { sign, .. })
-                    if sign == MISSING && self.has_root(&id.to_string()).await? =>
-                {
-                    spared.insert(id);
+                // Only a listing that has its receipt alone shows that it is missing.
+                Err(Error::Damaged { sign, .. }) if sign == MISSING => {
+                    let roots = self.roots().await?;
+                    if !roots.backups.contains(&id) || roots.manifests.contains(&id) {
+                        spared.insert(id);
+                    }
                 }
                 Err(Error::Damaged { .. }) => {}
                 // It may yet be read, and be the last of a volume.
@@ -236,7 +237,10 @@ fn replacement<'a>(
     manifests: &[Manifest],
 ) -> Option<&'a Series> {
     let (&last, &place) = series.last_key_value()?;
-    let (next, old) = (last + 1, &manifests[last].disks[place]);
+    let old = &manifests[last].disks[place];
+    // A stopped VM's last backup leaves out a scratch disk that is deleted at the stop.
+    let next =
+        (last + 1..manifests.len()).find(|&it| !manifests[it].left_out.contains(&old.volume))?;
     let at = |rank, place| all.iter().find(|it| it.get(&rank) == Some(&place));
     if series.values().any(|it| *it == 0) || !at(last, 0)?.contains_key(&next) {
         return None;

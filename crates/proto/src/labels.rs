@@ -40,7 +40,7 @@ pub struct LastVmLabel {
     pub name: String,
     /// The attachment's highest. Disks that leave one by one as their VM stops have the same.
     pub generation: Generation,
-    /// The VM stopped as this volume left, and the default schedule has yet to back it up.
+    /// The default schedule has yet to back up what the VM last wrote to it.
     pub is_owed: bool,
 }
 

@@ -64,3 +64,36 @@ async fn a_backup_without_identities_outlives_a_namesake_that_has_resumed_its_ru
     }
     assert_eq!(vm.backups().await.unwrap().len(), 3, "the namesake's own do expire");
 }
+
+/// H176, L906. Each boot ends with a last backup that lacks the scratch disk.
+#[tokio::test]
+async fn a_scratch_disk_that_is_deleted_at_each_stop_keeps_no_backups() {
+    let (vm, mut disk) = (open(Arc::new(InMemory::new()), None).await.unwrap(), Model::default());
+    let mut ids = Vec::new();
+    for boot in 0..3 {
+        ids.push(vm.back_up(with_blank_disk(&mut disk, boot), Arc::new(())).await.unwrap().id);
+        let last = NewBackup { left_out: vec!["data".into()], ..disk.snapshot(None) };
+        vm.back_up(last, Arc::new(())).await.unwrap();
+    }
+    assert!(!prune(&vm, LAST).await.contains(&ids[0]));
+}
+
+fn with_blank_disk(disk: &mut Model, number: u32) -> NewBackup {
+    let (mut new, data) = (disk.snapshot(None), disk.snapshot(None).disks.remove(0));
+    let identity = Some(format!("data{number}"));
+    new.disks.push(NewDisk { volume: "data".into(), identity, began_blank: true, ..data });
+    new
+}
+
+/// L904. The operator has filled each replacement from within the VM.
+#[tokio::test]
+async fn a_data_disk_that_is_replaced_twice_by_empty_volumes_keeps_its_last_backup() {
+    baton_known_bug::known_bug!("L904" fails with "its last backup is gone");
+    let (vm, mut disk) = (open(Arc::new(InMemory::new()), None).await.unwrap(), Model::default());
+    let mut ids = Vec::new();
+    for number in 0..3 {
+        disk.write(0..3);
+        ids.push(vm.back_up(with_blank_disk(&mut disk, number), Arc::new(())).await.unwrap().id);
+    }
+    assert!(prune(&vm, LAST).await.contains(&ids[0]), "its last backup is gone");
+}

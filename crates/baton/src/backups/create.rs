@@ -57,7 +57,6 @@ struct Past {
     /// The newest backup whose snapshot this cluster still has.
     base: Option<(Snapshot, Manifest)>,
     superseded: Vec<Position>,
-    /// Empty for a snapshot that the operator has given.
     members: Members,
 }
 
@@ -101,6 +100,8 @@ impl Create {
         let _turn = interruptions.cut_short(take_turn(&names[0], waiting)).await?;
         let mut past = interruptions.cut_short(self.past(api, vm)).await?;
         if let Some(name) = &self.snapshot {
+            let members = Members::besides_snapshot(api, vm, &past.history);
+            past.members = interruptions.cut_short(members).await?;
             let waiting = || progress.waits("for another backup of this snapshot");
             let turn = turn_at_snapshot(api, name, &self.host, waiting);
             let (snapshot, _turn) = interruptions.cut_short(turn).await?;
@@ -145,8 +146,8 @@ impl Create {
         let (known, mut volumes) = (known_volumes(history), Vec::new());
         if self.snapshot.is_none() {
             volumes.clone_from(&members.lacked);
-        } else if let Some(attachment) = if_found(api.attachment(&self.vm).await)? {
-            volumes = attachment.volumes;
+        } else if !members.names.is_empty() {
+            volumes = [&members.names[..], &members.lacked].concat();
         } else {
             for name in &known {
                 let found = if_found(api.volume(name).await)?;
@@ -158,7 +159,9 @@ impl Create {
                 .extend(left_by(api, &self.vm).await?.into_iter().filter(|it| !known.contains(it)));
         }
         volumes.retain(|name| !snapshot.volumes.contains(name));
-        Ok(volumes.into_iter().partition(|name| known.contains(name)))
+        Ok(volumes
+            .into_iter()
+            .partition(|it| known.contains(it) && !members.long_gone.contains(it)))
     }
 
     async fn late(

@@ -2,7 +2,8 @@
 //!
 //! A VM may get its disks one at a time as it starts, and give them up one at a time as it stops. So a
 //! detached volume stays in its VM's backups, until it is deleted or given to another VM, or until the VM
-//! has run without it for [`UNPLUGGED_FOR`]. That also gives an unplugged disk its last backup.
+//! has run without it for [`UNPLUGGED_FOR`] and a backup has its last writes. Even then each manifest
+//! names it, so that standbys keep their copies.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,7 @@ use baton_api::{
 };
 use baton_backup::{History, Manifest, Unplugged, Vm};
 use baton_plan::aside;
+use baton_proto::ERA_BUMP;
 use jiff::{SignedDuration, Timestamp};
 
 use super::create::{cluster_id, identity};
@@ -19,6 +21,8 @@ use crate::remote::if_found;
 
 /// No start or stop takes so long.
 const UNPLUGGED_FOR: SignedDuration = SignedDuration::from_hours(1);
+/// Each takes a call at each backup.
+const FORMER_DISKS_MAX: usize = 8 * DISKS_MAX;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Members {
@@ -28,10 +32,13 @@ pub struct Members {
     pub detached: BTreeMap<String, u64>,
     /// The VM's other volumes, which can't be snapshotted now.
     pub lacked: Vec<String>,
-    /// Whether one of those has yet to be fenced, which seldom takes long.
+    /// Those that are unplugged for good, and stay only until a backup has their last writes. A backup
+    /// that lacks one still has all of the VM.
+    pub long_gone: Vec<String>,
+    /// Whether one of those that are lacked has yet to be fenced, which seldom takes long.
     pub is_fencing: bool,
-    /// By name, the revision of each volume that the VM runs without, and since when if that is known.
-    unplugged: BTreeMap<String, (u64, Option<String>)>,
+    /// By name, the revision of each volume that the VM runs without, and what the last backup has noted.
+    unplugged: BTreeMap<String, (u64, Option<Unplugged>)>,
 }
 
 impl Members {
@@ -42,7 +49,9 @@ impl Members {
         history: &History,
         job: Option<&BackupJob>,
     ) -> Result<Self, Error> {
-        let (name, owed) = (vm.name(), job.map_or(&[][..], |it| &it.volumes));
+        let (name, lost) = (vm.name(), job.map_or(&[][..], |it| &it.lost));
+        let owed = job.iter().flat_map(|it| &it.volumes).filter(|it| !lost.contains(it));
+        let owed = &Vec::from_iter(owed.cloned())[..];
         let mut attached = match (api.attachment(name).await, job) {
             (Err(error), None) if error.code() == Some(Code::NotFound) => {
                 return Self::of_one_volume(api, name, history).await;
@@ -63,8 +72,9 @@ impl Members {
         let is_running = !attached.is_empty();
         let present = [&attached[..], owed].concat();
         let last = last_backup(api, vm, history, &cluster, &present).await?;
-        let mut names = Vec::from_iter(last.iter().flat_map(volumes_of).cloned());
-        for name in present {
+        let mut names = Vec::new();
+        let former = last.iter().flat_map(|it| it.unplugged.keys()).cloned();
+        for name in last.iter().flat_map(volumes_of).cloned().chain(present).chain(former) {
             names.extend((!names.contains(&name)).then_some(name));
         }
 
@@ -76,7 +86,8 @@ impl Members {
             }
             let is_owed = owed.contains(&name);
             let is_known = |it: &Volume| {
-                is_owed || last.as_ref().is_some_and(|last| has_volume(last, vm, &cluster, it))
+                let last = last.as_ref().filter(|last| volumes_of(last).any(|it| *it == name));
+                is_owed || last.is_some_and(|last| has_volume(last, vm, &cluster, it))
             };
             match own_volume(api, vm.name(), &name, is_known).await? {
                 None if is_owed && !is_running => {
@@ -92,6 +103,9 @@ impl Members {
         if members.detached.is_empty() && is_running {
             members.names = attached;
         }
+        let lost =
+            lost.iter().filter(|it| !members.names.contains(it) && !members.lacked.contains(it));
+        members.lacked.extend(Vec::from_iter(lost.cloned()));
         Ok(members)
     }
 
@@ -109,18 +123,23 @@ impl Members {
         let can_be_read = has_room && is_free && volume.health != VolumeHealth::Unavailable;
         let noted =
             last.and_then(|it| it.unplugged.get(&name)).filter(|it| it.revision == revision);
+        let is_saved = noted.is_some_and(|it| it.is_saved);
         if let Some((last, noted)) = last.zip(noted)
             && is_unplugged_for_good(noted, &last.origin.created)
-            && (last.disk(&name).is_some() || !can_be_read)
             && !is_owed
         {
-            return;
+            if is_saved {
+                if self.unplugged.len() < FORMER_DISKS_MAX {
+                    self.unplugged.insert(name, (revision, Some(noted.clone())));
+                }
+                return;
+            }
+            self.long_gone.push(name.clone());
         }
         if is_running || noted.is_some() {
-            self.unplugged.insert(name.clone(), (revision, noted.map(|it| it.since.clone())));
+            self.unplugged.insert(name.clone(), (revision, noted.cloned()));
         }
         // A stopped VM has no later backup. So this one fails and is tried again, if need be.
-        let is_saved = noted.is_some() && last.is_some_and(|it| it.disk(&name).is_some());
         if can_be_read || !is_running && !is_saved && has_room {
             self.detached.insert(name.clone(), revision);
             self.names.push(name);
@@ -128,6 +147,14 @@ impl Members {
             self.is_fencing |= !is_free;
             self.lacked.push(name);
         }
+    }
+
+    /// For a snapshot that an operator gives. It may be from before a volume's last writes.
+    pub async fn besides_snapshot(api: &Client, vm: &Vm, history: &History) -> Result<Self, Error> {
+        if if_found(api.attachment(vm.name()).await)?.is_none() {
+            return Ok(Self::default());
+        }
+        Ok(Self { detached: BTreeMap::new(), ..Self::of(api, vm, history, None).await? })
     }
 
     /// A volume that only has the name of a stopped VM must not pass for all of it.
@@ -141,6 +168,15 @@ impl Members {
                 "{name} is not attached, and the volume {name} is not all of it: it also has \
                  {other}. Attach it first, or give --snapshot to back up just that"
             ))),
+            None if !history.backups().any(|it| it.is_readable())
+                && is_forgotten(api, name).await? =>
+            {
+                Err(Error::Conflict(format!(
+                    "{name} is not attached, and since the catalog was rebuilt nothing tells whether \
+                     the volume {name} is all of it. Attach it first, or give --snapshot to back up \
+                     just that"
+                )))
+            }
             None => Ok(Self { names: vec![name.into()], ..Self::default() }),
         }
     }
@@ -159,13 +195,16 @@ impl Members {
 
     /// Whether the VM has given up a disk since its last backup, as it may do when it begins to stop.
     pub fn has_newly_unplugged(&self) -> bool {
-        self.unplugged.values().any(|(_, since)| since.is_none())
+        self.unplugged.values().any(|(_, noted)| noted.is_none())
     }
 
     /// For the manifest of a snapshot that was created at that time.
     pub fn unplugged(&self, created: &str) -> BTreeMap<String, Unplugged> {
-        let noted = |(name, (revision, since)): (String, (u64, Option<String>))| {
-            (name, Unplugged { revision, since: since.unwrap_or_else(|| created.into()) })
+        let noted = |(name, (revision, noted)): (String, (u64, Option<Unplugged>))| {
+            let new = Unplugged { revision, since: created.into(), is_saved: false };
+            let mut noted = noted.unwrap_or(new);
+            noted.is_saved |= self.detached.contains_key(&name);
+            (name, noted)
         };
         self.unplugged.clone().into_iter().map(noted).collect()
     }
@@ -247,6 +286,17 @@ async fn holder(api: &Client, volume: &Volume) -> Result<Option<String>, Error> 
     Ok(vms.max().map(|(_, vm)| vm.into()))
 }
 
+/// Whether a rebuild of the catalog may have forgotten which VM the volume last left. From version 22 a
+/// log keeps that.
+async fn is_forgotten(api: &Client, name: &str) -> Result<bool, Error> {
+    let Some(volume) = if_found(api.volume(name).await)? else { return Ok(false) };
+    let events = if_found(api.history(name).await)?.map(|it| it.events).unwrap_or_default();
+    let mut owners = events.iter().filter(|it| it.change == Change::Owner);
+    Ok(volume.generation > 0
+        && owners.all(|it| it.number >= volume.id + ERA_BUMP)
+        && holder(api, &volume).await?.is_none())
+}
+
 /// The detached volumes that have last left a VM of that name.
 pub async fn left_by(api: &Client, vm: &str) -> Result<Vec<String>, Error> {
     let mut names = Vec::new();
@@ -277,7 +327,8 @@ mod tests {
             "generation": 0, "epoch": 0, "replicas": [], "health": "unavailable", "limits": {},
         });
         let disk = json!({ "volume": "data", "size_bytes": 0, "data_bytes": 0, "pages": {} });
-        let noted = json!({ "data": { "revision": 7, "since": "2027-01-01T00:00:00Z" } });
+        let since = "2027-01-01T00:00:00Z";
+        let noted = json!({ "data": { "revision": 7, "since": since, "is_saved": is_saved } });
         let last = json!({
             "id": "20270101T000000.000Z-000000", "read_bytes": 0, "sent_bytes": 0,
             "origin": { "snapshot": "s", "id": 1, "created": "2027-01-01T00:00:00Z" },
@@ -295,6 +346,30 @@ mod tests {
         assert_eq!(with_a_disk_away(false, false, true).names, ["data"]);
         assert_eq!(with_a_disk_away(false, true, true).lacked, ["data"]);
         assert_eq!(with_a_disk_away(true, false, true).lacked, ["data"]);
+    }
+
+    /// L1163, L905.
+    #[test]
+    fn an_unplugged_disk_stays_until_a_backup_has_it_and_is_named_after_that() {
+        let mut last = json!({
+            "id": "20270101T000000.000Z-000000", "read_bytes": 0, "sent_bytes": 0, "disks": [],
+            "origin": { "snapshot": "s", "id": 1, "created": "2027-01-01T00:00:00Z" },
+        });
+        let (away, back) = ("unavailable", "healthy");
+        for (hour, health) in (1..).zip([away, away, away, away, back, back]) {
+            let volume = json!({
+                "name": "data", "id": 1, "revision": 7, "size_bytes": 0, "used_bytes": 0,
+                "generation": 0, "epoch": 0, "replicas": [], "health": health, "limits": {},
+            });
+            let (mut members, manifest) = (Members::default(), from_value(last.clone()).unwrap());
+            members.add(from_value(volume).unwrap(), Some(&manifest), true, false, true);
+            let counts = [&members.lacked, &members.names, &members.long_gone].map(Vec::len);
+            assert_eq!(counts, [hour < 5, hour == 5, (3..6).contains(&hour)].map(usize::from));
+            let created = format!("2027-01-01T0{hour}:00:00Z");
+            last["unplugged"] = json!(members.unplugged(&created));
+            last["origin"]["created"] = json!(created);
+        }
+        assert_eq!(last["unplugged"]["data"]["is_saved"], true);
     }
 
     /// L1160.
@@ -315,7 +390,7 @@ mod tests {
                 "id": "20270101T000000.000Z-000000", "read_bytes": 0, "sent_bytes": 0,
                 "origin": { "snapshot": "s", "id": 1, "created": created },
                 "disks": [{ "volume": "old", "size_bytes": 0, "data_bytes": 0, "pages": {} }],
-                "unplugged": { "old": { "revision": 7, "since": "2027-01-01T00:00:00Z" } },
+                "unplugged": { "old": { "revision": 7, "since": "2027-01-01T00:00:00Z", "is_saved": true } },
             });
             let (mut members, last) = (Members::default(), from_value(last).unwrap());
             members.add(from_value(volume).unwrap(), Some(&last), true, false, true);

@@ -23,6 +23,8 @@ use crate::tool::Interruptions;
 const POLL: Duration = Duration::from_secs(1);
 /// A worker that can't open its agent's sockets rests for `RENEWAL`, and twice as long each time, up to this.
 const REST_MAX: Duration = Duration::from_secs(15 * 60);
+/// A VM that has lost one volume may be about to lose the rest. Part of it should then not be its newest backup.
+const DELETION_MAX: Duration = Duration::from_secs(5);
 const RENEWAL: Duration = Duration::from_secs(BACKUP_CLAIM_S / 4);
 
 #[derive(clap::Args)]
@@ -186,6 +188,9 @@ impl Worker<'_> {
         made: &mut bool,
         interruptions: &mut Interruptions,
     ) -> Result<(), Error> {
+        if !job.lost.is_empty() {
+            interruptions.pause(DELETION_MAX).await?;
+        }
         let create = Create {
             vm: job.attachment.clone(),
             host: self.host.clone(),
@@ -202,8 +207,10 @@ impl Worker<'_> {
         }
         let backup = backup?;
         has_rival(&backup).into_iter().for_each(|warning| drop(damage.0.set(warning)));
-        let lacked = [&backup.left_out[..], &backup.never_included].concat().join(", ");
+        let mut lacked = [&backup.left_out[..], &backup.never_included].concat();
+        lacked.retain(|it| !job.lost.contains(it));
         if !lacked.is_empty() {
+            let lacked = lacked.join(", ");
             damage.0.get_or_init(|| format!("it lacks {lacked}, which could not be snapshotted"));
         }
         let Manifest { id, read_bytes, sent_bytes, .. } = backup;

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use baton_api::{
     Change, Client, Code, Origin, Standby, StandbyState, StandbyUpdate, Volume, VolumeChange,
-    is_scaffolding, is_standbys, last_writer,
+    backup_snapshots, is_scaffolding, is_standbys, last_writer,
 };
 use baton_backup::{BackupId, Before, Disk, Manifest, Repository, Sink, Vm, ZerosLast};
 use baton_proto::{Since, Version, with_suffix};
@@ -285,7 +285,7 @@ impl<'a> Turn<'a> {
         let (api, name) = (self.api, unique("standby"));
         let volumes = Vec::from_iter(manifest.disks.iter().map(|disk| disk.volume.clone()));
         for volume in volumes.iter().filter(|_| self.record.revision == 0) {
-            self.free_name(volume).await?;
+            self.free_name(volume, (vm, manifest)).await?;
             if_found(api.volume(volume).await)?.map_or(Ok(()), |_| Err(not_ours(volume)))?;
         }
         let cluster = self.storable(cluster).await?;
@@ -297,14 +297,18 @@ impl<'a> Turn<'a> {
             name: name.clone(),
         };
         let unfinished = self.record.applying.replace(update);
+        let is_whole = is_whole_after(unfinished.as_ref());
         self.save().await?;
         self.discard(unfinished).await?;
-        self.settle(|_| false).await?;
+        // A disk that its VM runs without stays for as long as it is that VM's.
+        let is_unplugged =
+            |it: &String| manifest.unplugged.contains_key(it) && !volumes.contains(it);
+        self.settle(|it| is_unplugged(&it.name) && is_whole(it)).await?;
 
         let mut held = Vec::new();
         for disk in &manifest.disks {
             let first = Some(manifest.disks[0].volume.as_str()).filter(|it| *it != disk.volume);
-            let is_new = self.prepare(disk, first).await?;
+            let is_new = self.prepare(disk, first, (vm, manifest)).await?;
             let old = before.as_ref().and_then(|it| it.disk(&disk.volume));
             let old = old.filter(|it| it.size_bytes <= disk.size_bytes);
             held.push(if is_new {
@@ -377,7 +381,12 @@ impl<'a> Turn<'a> {
     }
 
     /// Sees that the disk has a volume of at least its size. Returns whether that is new.
-    async fn prepare(&mut self, disk: &Disk, beside: Option<&str>) -> Result<bool, Error> {
+    async fn prepare(
+        &mut self,
+        disk: &Disk,
+        beside: Option<&str>,
+        of: (&Vm, &Manifest),
+    ) -> Result<bool, Error> {
         let Disk { volume: name, size_bytes, .. } = disk;
         match self.volume(name).await? {
             Some(volume) if volume.size_bytes >= *size_bytes => Ok(false),
@@ -391,7 +400,7 @@ impl<'a> Turn<'a> {
                     .map(|_| false)?)
             }
             None => {
-                self.free_name(name).await?;
+                self.free_name(name, of).await?;
                 match self.api.create_new_volume(name, *size_bytes, &self.record.id, beside).await {
                     Err(error) if error.code() == Some(Code::Exists) => Err(not_ours(name)),
                     volume => {
@@ -409,7 +418,7 @@ impl<'a> Turn<'a> {
     }
 
     /// A disk may have moved to this VM from another, whose standby still has a volume of that name.
-    async fn free_name(&self, name: &String) -> Result<(), Error> {
+    async fn free_name(&self, name: &String, of: (&Vm, &Manifest)) -> Result<(), Error> {
         let api = self.api;
         let Some(Volume { id, .. }) = if_found(api.volume(name).await)? else { return Ok(()) };
         let has_it = |it: &Standby| {
@@ -422,7 +431,10 @@ impl<'a> Turn<'a> {
         let is_deadlocked = record.applying.as_ref().is_some_and(|it| !it.volumes.contains(name))
             && waits_for(&all, &record, &self.record.name);
         let (vm, mut other) = (record.name.clone(), Turn { api, record });
-        if !other.is_former_disk(name) && !is_deadlocked {
+        if !other.is_former_disk(name)
+            && !is_deadlocked
+            && !has_taken_disk(of, &other.record).await?
+        {
             return Err(Error::Conflict(format!(
                 "standby {vm} has the volume {name}, so standby {} waits. Back {vm} up without it, \
                  or if that VM is gone, run `baton standby delete {vm}`",
@@ -433,7 +445,7 @@ impl<'a> Turn<'a> {
             // The copy that is kept must be whole, since the other's next update may never come.
             other.check_unused().await?;
             other.save().await?;
-            other.settle(|_| false).await?;
+            other.settle(is_whole_after(other.record.applying.as_ref())).await?;
         }
         let Some(volume) = other.volume(name).await? else { return Ok(()) };
         let is_used = other.may_be_used(&volume).await?;
@@ -458,14 +470,14 @@ impl<'a> Turn<'a> {
             let was_following = self.record.state == StandbyState::Following;
             self.record.state = StandbyState::Promoting;
             let unfinished = self.record.applying.take();
-            let was_idle = was_following && unfinished.is_none();
-            let undone = unfinished.as_ref().map(|it| it.volumes.clone()).unwrap_or_default();
-            // An update gives a volume its `follows` once it is filled, and never writes to a former disk.
+            let is_whole = is_whole_after(unfinished.as_ref());
+            // An earlier try at this promotion may have dropped an unfinished update.
             let is_former_disk =
-                |it: &Volume| was_idle || it.follows.is_some() && !undone.contains(&it.name);
+                |it: &Volume| is_whole(it) && (was_following || it.follows.is_some());
             self.save().await?;
             self.discard(unfinished).await?;
             let former = self.settle(is_former_disk).await?;
+            self.record.volumes.retain(|name, _| former.iter().all(|it| it.name != *name));
             self.record.state = StandbyState::Promoted;
             self.save().await?;
             for volume in &former {
@@ -546,9 +558,7 @@ impl<'a> Turn<'a> {
                 && self.may_be_used(&volume).await?
             {
                 if self.is_former_disk(&name) {
-                    eprintln!(
-                        "warning: {name} may have been in use, so it is the standby's no more"
-                    );
+                    self.give_up(&volume).await?;
                     self.record.volumes.remove(&name);
                     self.save().await?;
                     continue;
@@ -558,6 +568,20 @@ impl<'a> Turn<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// For a former disk that may have been in use. Unless a VM is known to have had it, it frees its
+    /// name, which the standby needs if its VM gets that disk back.
+    async fn give_up(&mut self, volume: &Volume) -> Result<(), Error> {
+        let (name, history) = (&volume.name, self.api.history(&volume.name).await?.events);
+        if volume.attachment.is_some() || last_writer(&history).is_some_and(|(_, is_vm)| is_vm) {
+            eprintln!("warning: {name} may have been in use, so it is the standby's no more");
+        } else {
+            // It goes on only if the record is still the latest.
+            self.save().await?;
+            keep_former_disk(self.api, &self.record.name, volume).await;
+        }
+        Ok(())
     }
 
     /// Whether the VM no longer has that volume, so that the standby does not need it.
@@ -611,7 +635,7 @@ impl<'a> Turn<'a> {
     }
 
     /// Leaves the volumes of the last whole backup, detached and as of that backup. Deletes the others,
-    /// or else returns them. Either way they leave the record.
+    /// but for those that are kept. It returns those, and they stay in the record.
     async fn settle(&mut self, is_kept: impl Fn(&Volume) -> bool) -> Result<Vec<Volume>, Error> {
         let mut kept = Vec::new();
         let (api, names) = (self.api, Vec::from_iter(self.record.volumes.keys().cloned()));
@@ -630,11 +654,10 @@ impl<'a> Turn<'a> {
                         "{name} has been deleted or salvaged: run `baton standby delete {vm}`"
                     )));
                 }
+                (Some(volume), None) if is_kept(&volume) => kept.push(volume),
                 (volume, None) => {
-                    match volume {
-                        Some(volume) if is_kept(&volume) => kept.push(volume),
-                        Some(volume) => api.meaning(volume.meant()).delete_volume(name).await?,
-                        None => {}
+                    if let Some(volume) = volume {
+                        api.meaning(volume.meant()).delete_volume(name).await?;
                     }
                     self.record.volumes.remove(name);
                 }
@@ -666,6 +689,32 @@ impl<'a> Turn<'a> {
         let Some(update) = update else { return Ok(()) };
         discard(self.api, if_found(self.api.snapshot(&update.name).await)?).await
     }
+}
+
+/// Tells whether a volume that the last whole backup lacks is as an earlier one left it. An update gives a
+/// volume its `follows` once it is filled, and never writes to a former disk.
+fn is_whole_after(unfinished: Option<&StandbyUpdate>) -> impl Fn(&Volume) -> bool + use<> {
+    let undone = unfinished.map(|it| it.volumes.clone());
+    move |it| {
+        undone.as_ref().is_none_or(|undone| it.follows.is_some() && !undone.contains(&it.name))
+    }
+}
+
+/// Whether this backup shows that a disk has left the other standby's VM: the same cluster has made it
+/// later, and a volume has one VM at a time.
+async fn has_taken_disk((vm, backup): (&Vm, &Manifest), other: &Standby) -> Result<bool, Error> {
+    // A volume can be backed up by itself, while it stays its VM's.
+    let is_of_a_vm = backup_snapshots(vm.name(), &other.repository)
+        .contains(&backup.origin.snapshot)
+        && (backup.disks.len() > 1 || backup.disk(vm.name()).is_none());
+    let is_here = other.repository == vm.location().to_string();
+    let Some(id) = backup_of(&other.applied).filter(|_| is_here) else { return Ok(false) };
+    let its = vm.repository().vm(&other.name)?.find_held(id, &other.id).await?;
+    Ok(its.is_some_and(|its| {
+        is_of_a_vm
+            && (backup.cluster.is_some() && backup.cluster == its.cluster)
+            && backup.origin.id > its.origin.id
+    }))
 }
 
 /// Whether that standby's unfinished update needs a volume of the standby `vm`, or of one that waits for it.
@@ -700,9 +749,7 @@ async fn keep_former_disk(api: &Client, vm: &str, volume: &Volume) {
         Ok(()) => format!("as {new_name}"),
         Err(error) => format!("under that name, since it could not be renamed ({error})"),
     };
-    eprintln!(
-        "warning: {vm}'s last backup lacks {name}. Its last copy is older, and is kept {kept}"
-    );
+    eprintln!("warning: {vm} no longer has {name}. Its standby's copy is kept {kept}");
 }
 
 /// An operator's command begins again if a follower has changed the record since it was read.

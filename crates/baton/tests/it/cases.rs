@@ -77,7 +77,7 @@ cases! {
     #[ignore = "it waits for set times"] rebuild_blocks_a_promotion {}
     #[ignore = "slow"] rebuild_refused_after_fewer_cores { known_bug!("H969" fails with "to expel a sound node"); }
     #[ignore = "slow"] clones_hold_up_a_write_off { known_bug!("H970" fails with "the node stayed down"); }
-    #[ignore = "it waits for set times"] rollback_fails_an_import { known_bug!("H971" fails with "failed and deleted its volume"); }
+    #[ignore = "it waits for set times"] rollback_fails_an_import {}
     #[ignore = "a guest"] resume_fails_after_an_outage { known_bug!("H972" fails with "host resume failed"); }
     #[ignore = "a guest"] vhost_memory_slots { known_bug!("H973" fails with "could be plugged in"); }
     #[ignore = "slow"] clone_waits_for_expelled_origin { known_bug!("H974" fails with "no answer in"); }
@@ -100,13 +100,13 @@ cases! {
     #[ignore = "slow"] salvage_cancels_a_last_backup {}
     #[ignore = "it waits for set times"] unplug_just_before_a_stop {}
     #[ignore = "it waits for set times"] namesake_cancels_a_last_backup {}
-    #[ignore = "it waits for set times"] former_disk_stops_a_standby { known_bug!("H1164" fails with "the standby has stopped"); }
+    #[ignore = "it waits for set times"] former_disk_stops_a_standby {}
     #[ignore = "it sets up two clusters"] swapped_disks_stop_two_standbys {}
     #[ignore = "slow"] detach_drops_writes_with_no_warning {}
     #[ignore = "a guest"] detach_drops_a_mappings_buffers {}
     #[ignore = "slow"] damaged_member_is_never_named {}
     #[ignore = "slow"] force_shuts_out_a_full_machine { known_bug!("H1140" fails with "and a write gets"); }
-    #[ignore = "slow"] worker_keeps_its_first_ca { known_bug!("H1145" fails with "no backup in"); }
+    #[ignore = "slow"] worker_keeps_its_first_ca {}
     #[ignore = "slow"] status_misses_a_blocked_log {}
     #[ignore = "it sets up five machines"] log_filter_drops_audit_lines {}
     #[ignore = "slow"] enospc_beside_a_rebuild {}
@@ -116,6 +116,7 @@ cases! {
     #[ignore = "slow"] parked_writes_block_reads { known_bug!("T1105" fails with "in a queue of its own"); }
     #[ignore = "slow"] parked_zeroing_blocks_others { known_bug!("T1106" fails with "overlaps nothing"); }
     #[ignore = "a heavy load"] deep_queue_starves_on_a_full_link { known_bug!("T1108" fails with "a small write waited"); }
+    #[ignore = "slow"] rotten_manifest_cannot_be_deleted {}
     #[ignore = "slow"] bucket_withholds_more_than_parity_mends { known_bug!("W1142" fails with "one bit has cost the backup"); }
     #[ignore = "slow"] set_aside_disk_is_backed_up_as_a_vm {}
     #[ignore = "needs QEMU 10"] paused_guest_cannot_be_loaded { known_bug!("H1180" fails with "can't be loaded"); }

@@ -91,13 +91,27 @@ fn a_standby_that_the_last_release_has_only_exported_goes_on() {
 /// W1150.
 #[test]
 fn a_volume_that_is_salvaged_during_an_update_is_unfinished() {
+    salvage_during_an_update(|pair| revive(&pair.second, &["n1", "n2"]));
+}
+
+/// W1150.
+#[test]
+fn a_salvaged_update_is_unfinished_though_the_catalog_is_lost_before_it_has_a_second_node() {
+    salvage_during_an_update(|pair| {
+        lose_catalog(&pair.second);
+        revive(&pair.second, &["n1", "n2"]);
+        rebuild(&pair.second);
+    });
+}
+
+fn salvage_during_an_update(recover: fn(&Pair)) {
     let pair = Pair::new();
     pair.update(1);
     let update = json!({ "backup": "", "volumes": ["disk"], "name": "standby-0123456789abcdef" });
     save_next(&pair.second.api, pair.record(), "applying", update);
     kill(&pair.second, &["n1", "n2"]);
     pair.run("volume salvage disk --accept-data-loss").ok();
-    revive(&pair.second, &["n1", "n2"]);
+    recover(&pair);
     wait_until("it was placed", || pair.second.api.volume("disk").health == VolumeHealth::Healthy);
     pair.run("attachment create vm --host h1 disk").failed(4, "unfinished");
 }

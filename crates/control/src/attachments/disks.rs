@@ -22,7 +22,7 @@ use tokio::time::timeout;
 
 use crate::attachments::exports::{Exports, generations, grant, volumes_of};
 use crate::backups::guard::StandbyGuard;
-use crate::backups::{schedules, stopped};
+use crate::backups::{labels, schedules, stopped};
 use crate::catalog::rows::{
     Attachment, Connection, Disk, DiskStage, Exported, Happening, Volume, Work, event,
 };
@@ -427,8 +427,7 @@ impl Disks {
         let fence = async {
             // It comes first, since the release takes the VM's name out of the log.
             if self.versions.in_force() >= Version::LAST_VM_LABELS
-                && let Some(label) =
-                    stopped::label_at_leaving(&self.catalog, attachment, volume).await?
+                && let Some(label) = labels::at_leaving(&self.catalog, attachment, volume).await?
             {
                 self.deletions.commit(volume, Record::Label(Box::new(label))).await?;
             }

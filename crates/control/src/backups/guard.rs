@@ -95,14 +95,20 @@ impl StandbyGuard {
 
     /// Whether this copy of the volume may hold part of a standby's update.
     pub async fn may_be_half_updated(&self, volume: &Volume, copy: &State) -> Result<bool> {
-        let Some(standby) = self.standby_of(volume).await? else { return Ok(false) };
-        let mut labels = copy.snapshots.live().filter_map(|it| copy.labels.snapshot(it.id));
+        let labels = || copy.snapshots.live().filter_map(|it| copy.labels.snapshot(it.id));
+        let lacks = |update: &str| !labels().any(|it| it.name == update);
+        // A rebuild records a salvage again, after the volume has lost its name.
+        let name = volume.lineage.0.former_name.as_ref().unwrap_or(&volume.name).clone();
+        let Some(standby) = self.standby_of(&Volume { name, ..volume.clone() }).await? else {
+            // By then its standby may have been deleted.
+            let owner = copy.ownership.owner.as_ref();
+            let owner = owner.and_then(|it| copy.labels.grant(it.grant.generation));
+            return Ok(owner.is_some_and(|it| is_standbys(&it.attachment) && lacks(&it.attachment)));
+        };
         Ok(match (standby.state, standby.applied, standby.applying) {
             (StandbyState::Promoted, ..) => false,
             // The copy may be behind, and end within the last update.
-            (StandbyState::Following, Some(applied), None) => {
-                !labels.any(|it| it.name == applied.name)
-            }
+            (StandbyState::Following, Some(applied), None) => lacks(&applied.name),
             _ => true,
         })
     }

@@ -20,6 +20,8 @@ const SKEW_MS_MAX: u64 = 60 * 1000;
 const REST_MS_MIN: u64 = 35 * 24 * 60 * 60 * 1000;
 /// This bounds the size of a row. The earliest are dropped.
 const NAMESAKES_MAX: usize = 32;
+/// So does this, for each set of volumes in [`Debts`].
+const DEBTS_MAX: usize = 8 * api::DISKS_MAX;
 
 /// The catalog has one for each VM that a schedule covers, or did until a recent detach.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,6 +54,24 @@ pub struct Job {
     regular_ms: Since<22, Option<u64>>,
     #[serde(default)]
     namesakes: Since<22, Namesakes>,
+    #[serde(default)]
+    debts: Since<22, Debts>,
+}
+
+/// The volumes whose [labels](super::labels) say that a backup is owed, besides those of a stop.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Debts {
+    /// They have left the VM, and have had no backup since.
+    unsaved: BTreeSet<VolumeId>,
+    /// They are owed none any more.
+    settled: BTreeSet<VolumeId>,
+}
+
+fn add_debts(debts: &mut BTreeSet<VolumeId>, more: impl IntoIterator<Item = VolumeId>) {
+    debts.extend(more);
+    while debts.len() > DEBTS_MAX {
+        debts.pop_first();
+    }
 }
 
 /// How far the backup of a detached VM's last writes has come.
@@ -98,7 +118,52 @@ impl Job {
             attached: Since::default(),
             regular_ms: Since::default(),
             namesakes: Since::default(),
+            debts: Since::default(),
         }
+    }
+
+    /// For a rebuild. `left` has the VM's detached volumes, and `namesakes` those of earlier VMs.
+    #[must_use]
+    pub fn with_debts(
+        mut self,
+        left: BTreeSet<VolumeId>,
+        mut namesakes: Vec<BTreeSet<VolumeId>>,
+    ) -> Self {
+        namesakes.drain(..namesakes.len().saturating_sub(NAMESAKES_MAX));
+        self.namesakes.0.owed = namesakes;
+        self.volumes.0.extend(&left);
+        add_debts(&mut self.debts.0.unsaved, left);
+        self
+    }
+
+    /// The detached volumes that are owed a backup: the VM's own, and then each namesake's.
+    pub fn owed(&self) -> Vec<BTreeSet<VolumeId>> {
+        let mut own = self.debts.0.unsaved.clone();
+        own.extend(self.volumes.0.iter().filter(|_| self.is_owed_a_last_backup()));
+        [own].into_iter().chain(self.namesakes().to_vec()).collect()
+    }
+
+    /// The volumes whose labels may say that they are owed a backup, though they are not.
+    pub fn settled(&self) -> BTreeSet<VolumeId> {
+        self.owed().iter().fold(self.debts.0.settled.clone(), |settled, owed| &settled - owed)
+    }
+
+    pub fn has_debts(&self) -> bool {
+        !self.debts.0.settled.is_empty() || self.owed().iter().any(|it| !it.is_empty())
+    }
+
+    /// Their labels are right now.
+    pub fn forget_settled(&mut self, volumes: &BTreeSet<VolumeId>) {
+        self.debts.0.settled.retain(|it| !volumes.contains(it));
+    }
+
+    fn is_owed_a_last_backup(&self) -> bool {
+        self.stop.0.is_some_and(|it| it != Stop::Made)
+    }
+
+    /// It has had no backup, and is at most this old.
+    pub fn is_newer_than(&self, age_ms: u64, now_ms: u64) -> bool {
+        self.last_ms.is_none() && now_ms.abs_diff(self.since_ms) <= age_ms
     }
 
     pub fn last_ms(&self) -> Option<u64> {
@@ -143,7 +208,7 @@ impl Job {
 
     /// For a volume that a salvage has replaced.
     pub fn replace_volume(&mut self, old: VolumeId, new: VolumeId) {
-        let own = [&mut self.volumes.0, &mut self.attached.0];
+        let own = [&mut self.volumes.0, &mut self.attached.0, &mut self.debts.0.unsaved];
         for volumes in own.into_iter().chain(&mut self.namesakes.0.owed) {
             if volumes.remove(&old) {
                 volumes.insert(new);
@@ -152,17 +217,24 @@ impl Job {
     }
 
     pub fn set_attached(&mut self, volumes: BTreeSet<VolumeId>) {
+        let left = &self.attached.0 - &volumes;
+        if !left.is_empty() {
+            self.claim.iter_mut().for_each(|claim| claim.began_ms = 0);
+        }
+        let Debts { unsaved, settled } = &mut self.debts.0;
+        add_debts(unsaved, left);
+        unsaved.retain(|it| !volumes.contains(it));
+        settled.retain(|it| !volumes.contains(it));
         self.attached.0 = volumes;
     }
 
-    /// Whether a detached VM is gone, if these of its volumes are left: it has lost one that it had at
-    /// its stop. If nothing tells which those were, it is owed a backup of whatever is left.
-    pub fn is_gone_with<T>(&self, left: &BTreeMap<VolumeId, T>) -> bool {
+    /// The volumes that a detached VM is known to have had at its stop, and that are not among these.
+    pub fn lost_with<T>(&self, left: &BTreeMap<VolumeId, T>) -> Vec<VolumeId> {
         let at_stop = match self.attached.0.is_empty() && self.last_ms.is_some() {
             true => &self.volumes.0,
             false => &self.attached.0,
         };
-        left.is_empty() || at_stop.iter().any(|id| !left.contains_key(id))
+        at_stop.iter().copied().filter(|id| !left.contains_key(id)).collect()
     }
 
     /// The job for a VM of its name that runs with these volumes. Only they tell a VM that comes back from
@@ -177,12 +249,14 @@ impl Job {
         if !was_away || self.volumes.0.is_empty() || !self.volumes.0.is_disjoint(volumes) {
             return Some(self);
         }
+        let is_owed = self.is_owed_a_last_backup();
         let owed = &mut self.namesakes.0.owed;
-        owed.extend(self.stop.0.is_some_and(|it| it != Stop::Made).then_some(self.volumes.0));
+        owed.extend(is_owed.then_some(self.volumes.0));
         owed.drain(..owed.len().saturating_sub(NAMESAKES_MAX));
-        (!owed.is_empty() && version >= Version::LAST_VM_LABELS).then(|| Self {
+        (version >= Version::LAST_VM_LABELS).then(|| Self {
             claim: self.claim.map(|claim| Claim { began_ms: 0, ..claim }),
             namesakes: self.namesakes,
+            debts: Since(Debts { unsaved: BTreeSet::new(), ..self.debts.0 }),
             ..Self::new(&self.attachment, &self.schedule, now_ms)
         })
     }
@@ -213,6 +287,7 @@ impl Job {
             namesakes,
             claim: self.claim.clone().map(|claim| Claim { began_ms: 0, ..claim }),
             stop: Since(Some(Stop::Owed)),
+            debts: Since(Debts { unsaved: BTreeSet::new(), ..self.debts.0.clone() }),
             ..Self::new(&self.attachment, &self.schedule, now_ms)
         })
     }
@@ -222,6 +297,7 @@ impl Job {
         if self.stop.0.is_none() {
             // A try may have failed for the detach itself.
             self.failure = None;
+            self.volumes.0.extend(&self.debts.0.unsaved);
         }
         !self.is_resting()
             && (*self.stop.0.get_or_insert(Stop::Owed) != Stop::Made
@@ -235,6 +311,9 @@ impl Job {
     /// Until it [wakes](Self::wake), it only remembers how old the VM's last backup is.
     pub fn rest(&mut self, now_ms: u64) {
         self.rests_since_ms.0.get_or_insert(now_ms);
+        let owed = self.owed();
+        self.debts.0.unsaved.clear();
+        add_debts(&mut self.debts.0.settled, owed.into_iter().flatten());
         (self.claim, self.failure, self.stop.0) = (None, None, None);
         self.namesakes = Since::default();
     }
@@ -281,7 +360,7 @@ impl Job {
     /// The first is due at once, also after a rest, and so is the last.
     fn own_due_ms(&self, now_ms: u64) -> u64 {
         let planned = match self.last_ms.filter(|&last| last >= self.since_ms) {
-            Some(last) if self.stop.0.is_some_and(|it| it != Stop::Made) => last.min(now_ms),
+            Some(last) if self.is_owed_a_last_backup() => last.min(now_ms),
             Some(last) if !self.is_future(last, now_ms) => self.moment_after(last),
             _ => self.since_ms.min(now_ms),
         };
@@ -361,7 +440,10 @@ impl Job {
             let owed = &mut self.namesakes.0.owed;
             if claim.began_ms > 0 && !owed.is_empty() {
                 let volumes = owed.remove(0);
-                owed.extend((!is_made).then_some(volumes));
+                match is_made {
+                    true => add_debts(&mut self.debts.0.settled, volumes),
+                    false => owed.push(volumes),
+                }
             }
             self.namesakes.0.failure = failure.filter(|_| !is_made);
             if report.made {
@@ -378,7 +460,14 @@ impl Job {
                 if is_extra { self.regular_ms.0.or(self.last_ms) } else { Some(claim.began_ms) };
             self.since_ms = self.since_ms.min(claim.began_ms);
             self.last_ms = Some(claim.began_ms);
-            if self.stop.0 == Some(Stop::Claimed) {
+            let is_last = self.stop.0 == Some(Stop::Claimed);
+            // One that is made with an error may lack a volume that is unavailable.
+            if is_last || failure.is_none() {
+                let own = self.owed().swap_remove(0);
+                self.debts.0.unsaved.clear();
+                add_debts(&mut self.debts.0.settled, own);
+            }
+            if is_last {
                 self.stop.0 = Some(Stop::Made);
             }
         }
@@ -402,6 +491,7 @@ impl Job {
             worker: self.worker(now_ms).map(String::from),
             stopped: self.is_stopped(),
             volumes: Vec::new(),
+            lost: Vec::new(),
             extra: false,
             error: self.error().map(String::from),
         }
@@ -477,12 +567,12 @@ mod tests {
 
     /// L1161. A rebuilt job does not know which of its volumes the VM had at its stop.
     #[test]
-    fn a_vm_is_gone_only_without_a_volume_that_it_is_known_to_have_had_at_its_stop() {
+    fn a_vm_has_lost_only_a_volume_that_it_is_known_to_have_had_at_its_stop() {
         let (mut job, left) = (daily("vm"), BTreeMap::from([(VolumeId(1), ())]));
         job.set_volumes([VolumeId(1), VolumeId(2)].into());
-        assert!(!job.is_gone_with(&left) && job.is_gone_with::<()>(&BTreeMap::new()));
+        assert_eq!(job.lost_with(&left), []);
         job.set_attached(job.volumes().clone());
-        assert!(job.is_gone_with(&left));
+        assert_eq!(job.lost_with(&left), [VolumeId(2)]);
     }
 
     /// L1160, L1272.

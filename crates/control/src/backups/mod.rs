@@ -5,6 +5,8 @@
 pub mod deposits;
 pub mod guard;
 pub mod job;
+pub mod labels;
+pub mod rebuilt;
 pub mod schedules;
 pub mod standbys;
 pub mod stopped;

@@ -15,8 +15,9 @@ use tokio::time::timeout;
 
 use super::deposits::Deposits;
 use super::job::Job;
-use super::stopped::{self, detached_among, detached_volumes, is_set_aside};
-use super::{PAUSE_MAX, check_repository, pause_after, v19};
+use super::labels::Labeller;
+use super::stopped::{self, awaits_successor, detached_among, detached_volumes, is_set_aside};
+use super::{PAUSE_MAX, check_repository, pause_after, rebuilt, v19};
 use crate::catalog::rows::{Attachment, Disk, DiskStage, Snapshot, now_ms};
 use crate::catalog::{Catalog, Row, Transaction};
 use crate::failure::{Failure, Result, check_name, known};
@@ -48,6 +49,7 @@ part! {
         seen: Mutex<Seen>,
         changed: Notify,
         leftovers: Mutex<Vec<(Vec<Snapshot>, Instant)>>,
+        labelled: Mutex<BTreeSet<VolumeId>>,
     }
 }
 
@@ -176,27 +178,45 @@ impl Schedules {
         let row: Job = self.catalog.known("backup-job", vm).await?;
         let volumes = Vec::from_iter(detached_volumes(&self.catalog, &row).await?.into_values());
         // A stopped VM's disks can be snapshotted only once each is fenced.
-        let is_ready = !(row.is_stopped() && volumes.iter().any(is_set_aside));
+        let is_ready = !(row.is_stopped()
+            && (volumes.iter().any(is_set_aside) || awaits_successor(&self.catalog, &row).await?));
         let (job, is_granted) =
             self.change(vm, |job| is_ready && job.claim(worker, now_ms())).await?;
         let row: Job = self.catalog.known("backup-job", vm).await?;
         let namesake = row.claimed_namesake();
         let volumes =
             detached_among(&self.catalog, &row, namesake.unwrap_or(row.volumes())).await?;
-        if !is_granted || job.stopped && namesake.is_none() && row.is_gone_with(&volumes) {
+        let is_last = job.stopped && namesake.is_none();
+        if !is_granted || is_last && volumes.is_empty() {
             return Err(Failure::BackupNotDue(vm.to_owned()));
         }
+        let lost = if is_last { row.lost_with(&volumes) } else { Vec::new() };
+        let mut lost = stopped::names_of(&self.catalog, &lost).await?;
+        lost.retain(|name| volumes.values().all(|it| it.name != *name));
         Ok(BackupJob {
-            volumes: volumes.into_values().map(|it| it.name).collect(),
+            volumes: volumes.into_values().map(|it| it.name).chain(lost.clone()).collect(),
+            lost,
             stopped: job.stopped || namesake.is_some(),
             extra: row.has_had_regular(now_ms()),
             ..job
         })
     }
 
-    /// A detached VM loses a volume that is deleted, or has been another's.
+    /// A detached VM is gone once each of its volumes is deleted, or has been another's.
     async fn is_gone(&self, job: &Job) -> Result<bool> {
-        Ok(job.is_gone_with(&detached_volumes(&self.catalog, job).await?))
+        // A salvage that is recorded between the two changes the job, so its update begins again.
+        Ok(!awaits_successor(&self.catalog, job).await?
+            && detached_volumes(&self.catalog, job).await?.is_empty())
+    }
+
+    /// `None` before version 22.
+    fn labeller(&self) -> Option<Labeller<'_>> {
+        let (catalog, targets, labelled) = (&self.catalog, &*self.targets, &self.labelled);
+        (self.versions.in_force() >= Version::LAST_VM_LABELS).then_some(Labeller {
+            catalog,
+            targets,
+            labelled,
+        })
     }
 
     pub async fn report(&self, vm: &str, report: &BackupReport) -> Result<BackupJob> {
@@ -265,20 +285,25 @@ impl Schedules {
         loop {
             self.catalog.opened().await;
             let began = Instant::now();
-            if let Err(failure) = self.survey().await {
+            let mut indebted = Vec::new();
+            if let Err(failure) = self.survey(&mut indebted).await {
                 tracing::debug!(%failure, "the schedules of backups could not be surveyed");
             }
             let overdue =
                 self.seen.lock().jobs.values().filter(|it| it.is_overdue(now_ms())).count();
             self.metrics.backups_overdue.set(overdue as i64);
             let pause = pause_after(began);
+            if let Some(labeller) = self.labeller() {
+                labeller.follow(&indebted).await;
+            }
             self.delete_leftovers().await;
             let _ = timeout(pause, self.changed.notified()).await;
         }
     }
 
-    /// Gives each VM that a schedule covers a job, and lets a detached VM's rest.
-    async fn survey(&self) -> Result<()> {
+    /// Gives each VM that a schedule covers a job, and lets a detached VM's rest. `indebted` gets the
+    /// jobs whose volumes' labels may have to change.
+    async fn survey(&self, indebted: &mut Vec<Job>) -> Result<()> {
         let mut forgotten = v19::problems(&self.catalog).await?;
         let schedules = by_key(self.catalog.all::<BackupSchedule>("").await?);
         let mut jobs = by_key(self.catalog.all::<Job>("").await?);
@@ -303,7 +328,8 @@ impl Schedules {
             jobs.contains_key(vm) || attachments.contains_key(vm) || schedules.contains_key(vm)
         };
         let default = schedules.get(key(None));
-        forgotten.extend(stopped::forgotten(&self.catalog, default, is_covered).await?);
+        forgotten.extend(rebuilt::forgotten(&self.catalog, default, is_covered).await?);
+        indebted.extend(jobs.values().filter(|job| job.has_debts()).cloned());
         jobs.retain(|_, job| !job.is_resting());
         {
             let mut seen = self.seen.lock();
@@ -361,7 +387,7 @@ impl Schedules {
         if new == stored && life == Life::Stopped {
             return Ok(());
         }
-        let mut settled = BTreeMap::new();
+        let mut ended = None;
         // One that rests has let go of its snapshots, and any later ones are not its own.
         if let Some(old) = old.as_ref().filter(|job| !job.is_resting())
             && new.as_ref().is_none_or(|new| {
@@ -377,9 +403,7 @@ impl Schedules {
                 left = Some((snapshots, Instant::now()));
             }
             transaction.delete(old);
-            if version >= Version::LAST_VM_LABELS && life != Life::Attached {
-                settled = detached_volumes(&self.catalog, old).await?;
-            }
+            ended = Some(old.clone());
         }
         if let Some(job) = &mut new {
             self.follow_volumes(job).await?;
@@ -394,7 +418,10 @@ impl Schedules {
             Some(job) => self.seen.lock().jobs.insert(vm.to_owned(), job),
             None => self.seen.lock().jobs.remove(vm),
         };
-        stopped::owe_nothing(&self.targets, vm, &settled).await;
+        if let Some((labeller, mut job)) = self.labeller().zip(ended) {
+            job.rest(now_ms());
+            _ = labeller.settle(&job).await;
+        }
         Ok(())
     }
 
@@ -587,205 +614,4 @@ fn by_key<R: Row>(rows: Vec<R>) -> BTreeMap<String, R> {
 }
 
 #[cfg(test)]
-mod tests {
-    use serde_json::{from_value, json};
-
-    use super::*;
-    use crate::attachments::disks::record_unsettled;
-    use crate::catalog::rows::Volume;
-    use crate::rig::Rig;
-
-    /// L906.
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_stopped_vm_whose_fence_is_late_is_backed_up_after_it() {
-        let rig = Rig::new().await;
-        let (schedules, attachments) = (&rig.calls.schedules, &rig.calls.attachments);
-        let default = json!({ "repository": "/r", "every_s": 86_400 });
-        let mut transaction = rig.catalog.transaction();
-        transaction.put::<BackupSchedule>(&from_value(default).unwrap());
-        transaction.commit().await.unwrap();
-        rig.add_volume("root").await;
-        rig.add_volume("data").await;
-        let new = json!({ "name": "db", "host": "h1", "volumes": ["root", "data"] });
-        attachments.attach(&from_value(new).unwrap()).await.unwrap();
-        let intent = Intent::new(Meant::default(), Caller::new(|| true));
-        attachments.detach("db", &intent).await.unwrap();
-        for attachment in [Some(baton_plan::aside::name("db", VolumeId(2))), None] {
-            let mut transaction = rig.catalog.transaction();
-            let volume: Volume = transaction.get("data").await.unwrap().unwrap();
-            transaction.put(&Volume { attachment: attachment.clone(), ..volume });
-            transaction.commit().await.unwrap();
-            schedules.survey().await.unwrap();
-            let claimed = schedules.claim("db", "w").await.map(|it| it.volumes.join(" ")).ok();
-            assert_eq!(claimed.as_deref(), attachment.is_none().then_some("root data"));
-        }
-    }
-
-    /// H1165.
-    #[test]
-    fn a_disk_that_is_set_aside_is_no_vm() {
-        let default = from_value(json!({ "repository": "/r", "every_s": 86_400 })).unwrap();
-        let has_job = |vm: &str| wanted(vm, None, None, Some(&default), Life::Attached).is_some();
-        assert!(!has_job(&baton_plan::aside::name("web", VolumeId(1))));
-        assert!(has_job("leaving-party"));
-    }
-
-    /// L1162.
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_former_disk_that_goes_to_another_vm_cancels_no_last_backup() {
-        let rig = Rig::new().await;
-        let (schedules, attachments) = (&rig.calls.schedules, &rig.calls.attachments);
-        let default = from_value(json!({ "repository": "/r", "every_s": 86_400 })).unwrap();
-        let mut job = Job::new("db", &default, now_ms());
-        for name in ["root", "spare"] {
-            rig.add_volume(name).await;
-        }
-        job.set_volumes([VolumeId(1), VolumeId(2)].into());
-        job.set_volumes([VolumeId(1)].into());
-        job.set_attached([VolumeId(1)].into());
-        let mut transaction = rig.catalog.transaction();
-        transaction.put(&default);
-        transaction.put(&job);
-        transaction.commit().await.unwrap();
-        let new = json!({ "name": "web", "host": "h1", "volumes": ["spare"] });
-        attachments.attach(&from_value(new).unwrap()).await.unwrap();
-        schedules.survey().await.unwrap();
-        assert_eq!(schedules.claim("db", "w").await.unwrap().volumes, ["root"]);
-    }
-
-    /// The VM `db` has run with `root` and `data`, and has been backed up.
-    async fn with_a_vm() -> Rig {
-        let rig = Rig::new().await;
-        let default = json!({ "repository": "/r", "every_s": 86_400 });
-        let mut transaction = rig.catalog.transaction();
-        transaction.put::<BackupSchedule>(&from_value(default).unwrap());
-        transaction.commit().await.unwrap();
-        for name in ["root", "data", "other"] {
-            rig.add_volume(name).await;
-        }
-        attach(&rig, "db", &["root", "data"]).await;
-        assert_eq!(back_up(&rig).await.as_deref(), Some(""));
-        rig
-    }
-
-    async fn attach(rig: &Rig, vm: &str, volumes: &[&str]) {
-        let new = json!({ "name": vm, "host": "h1", "volumes": volumes });
-        rig.calls.attachments.attach(&from_value(new).unwrap()).await.unwrap();
-    }
-
-    async fn stop(rig: &Rig) {
-        let intent = Intent::new(Meant::default(), Caller::new(|| true));
-        rig.calls.attachments.detach("db", &intent).await.unwrap();
-    }
-
-    /// The detached volumes that the backup had to have, if one was due.
-    async fn back_up(rig: &Rig) -> Option<String> {
-        let schedules = &rig.calls.schedules;
-        schedules.survey().await.unwrap();
-        let job = schedules.claim("db", "w").await.ok()?;
-        let made = BackupReport { worker: "w".into(), made: true, error: None };
-        schedules.report("db", &made).await.unwrap();
-        Some(job.volumes.join(" "))
-    }
-
-    async fn unplug(rig: &Rig) {
-        let intent = Intent::new(Meant::default(), Caller::new(|| true));
-        rig.calls.attachments.remove_disk("db", "data", &intent).await.unwrap();
-    }
-
-    async fn begin_unplug(rig: &Rig) {
-        let mut transaction = rig.catalog.transaction();
-        let mut vm: Attachment = transaction.get("db").await.unwrap().unwrap();
-        vm.disks[1].stage = DiskStage::Leaving;
-        record_unsettled(&mut transaction, &vm).await.unwrap();
-    }
-
-    /// L1272.
-    #[tokio::test(flavor = "multi_thread")]
-    async fn an_unplug_makes_a_backup_due_only_once_the_disk_has_left() {
-        let rig = with_a_vm().await;
-        begin_unplug(&rig).await;
-        assert_eq!(back_up(&rig).await, None);
-        unplug(&rig).await;
-        assert!(back_up(&rig).await.is_some());
-    }
-
-    /// L1274.
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_disk_that_left_just_before_the_stop_cancels_no_last_backup() {
-        let rig = with_a_vm().await;
-        unplug(&rig).await;
-        stop(&rig).await;
-        attach(&rig, "web", &["data"]).await;
-        assert_eq!(back_up(&rig).await.as_deref(), Some("root"));
-    }
-
-    /// L1279.
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_new_vm_of_the_same_name_cancels_no_last_backup() {
-        let rig = with_a_vm().await;
-        stop(&rig).await;
-        attach(&rig, "db", &["other"]).await;
-        stop(&rig).await;
-        for owed in [Some("root data"), Some("other"), None] {
-            assert_eq!(back_up(&rig).await.as_deref(), owed);
-        }
-    }
-
-    /// L1273.
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_salvaged_volume_takes_its_place_in_the_last_backup() {
-        let rig = with_a_vm().await;
-        stop(&rig).await;
-        let mut transaction = rig.catalog.transaction();
-        let mut old: Volume = transaction.get("data").await.unwrap().unwrap();
-        let mut new: Volume = transaction.get("other").await.unwrap().unwrap();
-        stopped::pass_on(&mut transaction, &old, &mut new).await.unwrap();
-        old.lineage.0.former_name = Some("other".into());
-        [old, new].iter().for_each(|it| transaction.put(it));
-        transaction.commit().await.unwrap();
-        assert_eq!(back_up(&rig).await.as_deref(), Some("root other"));
-    }
-
-    /// L466.
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_run_between_two_surveys_is_owed_a_backup() {
-        let rig = Rig::new().await;
-        let (schedules, attachments) = (&rig.calls.schedules, &rig.calls.attachments);
-        let default = json!({ "repository": "/r", "every_s": 86_400 });
-        let mut transaction = rig.catalog.transaction();
-        transaction.put::<BackupSchedule>(&from_value(default).unwrap());
-        transaction.commit().await.unwrap();
-        rig.add_volume("long").await;
-        rig.add_volume("short").await;
-        // Each job is new at first. Then one rests, and the other has only just had its last backup.
-        for (vm, is_surveyed) in
-            [("long", true), ("short", false), ("long", false), ("short", false)]
-        {
-            let new = from_value(json!({ "name": vm, "host": "h1", "volumes": [vm] })).unwrap();
-            attachments.attach(&new).await.unwrap();
-            if is_surveyed {
-                schedules.survey().await.unwrap();
-            }
-            let intent = Intent::new(Meant::default(), Caller::new(|| true));
-            attachments.detach(vm, &intent).await.unwrap();
-            schedules.survey().await.unwrap();
-            let due = schedules.due("/r", false).unwrap().items;
-            assert!(due.iter().any(|it| it.attachment == vm), "no backup is due for the {vm} run");
-            assert_eq!(schedules.claim(vm, "w").await.unwrap().volumes, [vm]);
-            let made = BackupReport { worker: "w".into(), made: true, error: None };
-            schedules.report(vm, &made).await.unwrap();
-        }
-
-        // W600. Another VM has had the volume since.
-        for vm in ["short", "borrower"] {
-            let new = json!({ "name": vm, "host": "h1", "volumes": ["short"] });
-            attachments.attach(&from_value(new).unwrap()).await.unwrap();
-            let intent = Intent::new(Meant::default(), Caller::new(|| true));
-            attachments.detach(vm, &intent).await.unwrap();
-        }
-        schedules.survey().await.unwrap();
-        let due = schedules.due("/r", false).unwrap().items;
-        assert_eq!(Vec::from_iter(due.iter().map(|it| &it.attachment)), ["borrower"]);
-    }
-}
+mod tests;

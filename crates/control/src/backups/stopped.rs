@@ -1,25 +1,19 @@
-//! Which detached volumes are still a VM's, and which stopped VMs are owed their last backup.
-//!
-//! The catalog has that in jobs and in volumes' rows. From version 22 the volumes' logs have it too, so
-//! that a rebuild can make those jobs again.
+//! Which detached volumes are still a VM's.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_api::{BackupSchedule, Problem, backup_snapshots, is_scaffolding};
+use baton_api::is_scaffolding;
 use baton_plan::aside;
-use baton_plan::rebuild::Contents;
-use baton_proto::{Generation, Label, LastVmLabel, VolumeId};
-use futures_util::future::{join_all, try_join_all};
-use tokio::time::timeout;
+use baton_proto::VolumeId;
+use futures_util::future::try_join_all;
 
 use super::job::Job;
-use super::schedules::key;
-use crate::catalog::rows::{Attachment, Snapshot, Volume, is_nameless, now_ms};
+use crate::catalog::rows::{Volume, VolumeName, is_nameless, name_before_deletion, now_ms};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::Result;
-use crate::members::Targets;
-use crate::problems::{list, warning};
-use crate::repeat::CALL_TIMEOUT;
+
+/// A rebuild records the salvages that no log has within this long, if there are any.
+const SUCCESSION_MS_MAX: u64 = 60 * 1000;
 
 /// Whether the volume has left its VM, and waits for its fence.
 pub fn is_set_aside(volume: &Volume) -> bool {
@@ -85,105 +79,24 @@ pub async fn pass_on_at_leaving(
     Ok(Some(new.id))
 }
 
-/// The label for a volume that leaves this attachment, which has only its other disks left.
-pub async fn label_at_leaving(
-    catalog: &Catalog,
-    attachment: &Attachment,
-    volume: &Volume,
-) -> Result<Option<Label>> {
-    let (vm, has_stopped) = match &volume.last_vm.0 {
-        _ if is_scaffolding(&attachment.name) => return Ok(None),
-        _ if !is_set_aside(volume) => (&attachment.name, attachment.disks.is_empty()),
-        Some(vm) if attachment.name == aside::name(vm, volume.id) => {
-            (vm, catalog.get::<Attachment>(vm).await?.is_none())
+/// Whether the job waits for a salvage that a rebuild is about to record again.
+pub async fn awaits_successor(catalog: &Catalog, job: &Job) -> Result<bool> {
+    if job.is_newer_than(SUCCESSION_MS_MAX, now_ms()) {
+        for &id in job.volumes() {
+            let name = catalog.volume(id).await?.and_then(|it| it.lineage.0.former_name);
+            if let Some(name) = name
+                && catalog.get::<Volume>(&name).await?.is_none()
+            {
+                return Ok(true);
+            }
         }
-        _ => return Ok(None),
-    };
-    let schedules = catalog.transaction().get_each::<BackupSchedule>(&[vm, key(None)]).await?;
-    let is_owed = has_stopped && matches!(&schedules[..], [None, Some(it)] if it.every_s > 0);
-    let label = LastVmLabel { name: vm.clone(), generation: attachment.highest, is_owed };
-    Ok(Some(Label::LastVm(label)))
+    }
+    Ok(false)
 }
 
-/// For the volumes of a job that has ended, as they were before that. If this fails, a rebuild makes
-/// one backup too many.
-pub async fn owe_nothing(targets: &Targets, vm: &str, volumes: &BTreeMap<VolumeId, Volume>) {
-    let labels = volumes.values().map(|volume| {
-        let label = LastVmLabel { name: vm.into(), generation: volume.highest, is_owed: false };
-        targets.label(volume, Label::LastVm(label))
-    });
-    let _ = timeout(CALL_TIMEOUT / 4, join_all(Vec::from_iter(labels))).await;
-}
-
-/// For a rebuild: a job for each VM that the default schedule covers, and that is attached or is owed
-/// its last backup. Each has the volumes that the VM has had in its latest run.
-pub fn rebuilt_jobs(schedules: &[BackupSchedule], contents: &Contents) -> Vec<Job> {
-    let is_default = |it: &&BackupSchedule| it.attachment.is_none() && it.every_s > 0;
-    let Some(default) = schedules.iter().find(is_default) else { return Vec::new() };
-    let mut left = BTreeMap::<_, Vec<_>>::new();
-    for (&id, volume) in contents.volumes.iter().filter(|(_, it)| !it.state.labels.is_deleted) {
-        if let Some(label) = volume.state.labels.last_vm() {
-            left.entry(label.name.as_str()).or_default().push((id, label));
-        }
-    }
-    let left_since = |vm: &str, since: Generation| {
-        left.get(vm).into_iter().flatten().filter(move |(_, label)| label.generation >= since)
-    };
-    let mut vms = BTreeMap::<_, BTreeSet<_>>::new();
-    for (&vm, labels) in &left {
-        let latest = labels.iter().map(|(_, label)| label.generation).max().unwrap_or_default();
-        if left_since(vm, latest).any(|(_, label)| label.is_owed) {
-            vms.insert(vm, left_since(vm, latest).map(|it| it.0).collect());
-        }
-    }
-    for attachment in &contents.attachments {
-        let (vm, disks) = (attachment.name.as_str(), &attachment.disks);
-        let began = disks.iter().map(|disk| disk.generation).min().unwrap_or_default();
-        let unplugged = left_since(vm, began).map(|it| it.0);
-        vms.insert(vm, disks.iter().map(|disk| disk.volume).chain(unplugged).collect());
-    }
-    for vm in schedules.iter().filter_map(|it| it.attachment.as_deref()) {
-        vms.remove(vm);
-    }
-    vms.retain(|vm, _| is_vm(vm));
-    let job = |(vm, volumes)| {
-        let mut job = Job::new(vm, &super::schedules::without_id(default.clone()), now_ms());
-        job.set_volumes(volumes);
-        job
-    };
-    vms.into_iter().map(job).collect()
-}
-
-/// Names the VMs that stopped before version 22, and whose jobs a rebuild has lost. The end of a job
-/// deletes its snapshot, so each has left one from before the rebuild.
-pub async fn forgotten(
-    catalog: &Catalog,
-    default: Option<&BackupSchedule>,
-    is_covered: impl Fn(&str) -> bool,
-) -> Result<Option<Problem>> {
-    let era = catalog.era().await?;
-    let Some(default) = default.filter(|it| it.every_s > 0 && era > 0) else { return Ok(None) };
-    let mut vms = BTreeSet::new();
-    for snapshot in catalog.all::<Snapshot>("backup.").await? {
-        let name = &snapshot.name;
-        if let Some(vm) = name.strip_prefix("backup.").and_then(|it| it.rsplitn(3, '.').last())
-            && snapshot.id.0 <= era
-            && !is_covered(vm)
-            && backup_snapshots(vm, &default.repository).contains(name)
-        {
-            vms.insert(vm.to_owned());
-        }
-    }
-    let vms = Vec::from_iter(vms);
-    Ok((!vms.is_empty()).then(|| {
-        warning(
-            format!(
-                "the last writes of {} stopped VMs may be in no backup: {}",
-                vms.len(),
-                list(&vms)
-            ),
-            "The catalog was rebuilt after they stopped. Attach each one, which makes its backup \
-             due. If it needs none, delete its snapshot `backup.VM.…`.",
-        )
-    }))
+/// The names that these volumes have, or had before they were deleted.
+pub async fn names_of(catalog: &Catalog, ids: &[VolumeId]) -> Result<Vec<String>> {
+    let keys = Vec::from_iter(ids.iter().map(ToString::to_string));
+    let rows = catalog.transaction().get_each::<VolumeName>(&keys).await?;
+    Ok(rows.iter().flatten().map(|it| name_before_deletion(&it.name).to_owned()).collect())
 }

@@ -10,7 +10,7 @@ use baton_proto::deposit::Deposit;
 
 use crate::backups::deposits::{collect, rows_in, slot_of};
 use crate::backups::job::Job;
-use crate::backups::{stopped, v19};
+use crate::backups::{rebuilt, v19};
 use crate::catalog::rewrite::Rewrite;
 use crate::catalog::rows::Deposited;
 use crate::catalog::{Catalog, Row};
@@ -64,7 +64,7 @@ impl Backups {
         // None is ever deleted, so an old catalog's are still true.
         let places = catalog.all::<BackupPlace>("").await?.into_iter().chain(slots.rows()?);
         let places = BTreeMap::from_iter(places.map(|it| (it.key(), it))).into_values().collect();
-        let jobs = stopped::rebuilt_jobs(&schedules, contents);
+        let jobs = rebuilt::jobs(&schedules, contents);
         Ok(Self { slots, schedules, jobs, standbys, places, notes })
     }
 

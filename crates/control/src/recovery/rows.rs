@@ -14,6 +14,7 @@ use baton_proto::{DiskId, EndedMigration, Generation, Grant, HostId, Label, Reco
 use futures_util::future::try_join_all;
 
 use super::survey::Surveyed;
+use crate::backups::rebuilt;
 use crate::catalog::Row;
 use crate::catalog::rewrite::Rewrite;
 use crate::catalog::rows::*;
@@ -348,7 +349,7 @@ fn volume(id: VolumeId, found: &plan::Volume, contents: &Contents) -> Volume {
         lineage: label.lineage.clone(),
         source,
         creator: label.creator.0.clone(),
-        last_vm: baton_proto::Since(state.labels.last_vm().map(|it| it.name.clone())),
+        last_vm: baton_proto::Since(rebuilt::last_vm(found, contents).map(|it| it.name)),
         is_unfinished: label.is_unfinished,
         follows: label.follows.clone(),
         created_ms: label.created_ms,

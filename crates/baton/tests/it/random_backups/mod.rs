@@ -7,6 +7,7 @@
 
 mod gate;
 mod judge;
+mod owing;
 mod site;
 mod story;
 
@@ -26,6 +27,9 @@ const SEEDS: [u64; 4] = [2, 3, 7, 8];
 const KEEPING_STEPS: usize = 12;
 /// It shows each of L903 and L904 when that is put back, and has two steps with remounts.
 const KEEPING_SEEDS: [u64; 1] = [6];
+
+const OWING_STEPS: usize = 20;
+const OWING_SEEDS: [u64; 1] = [1];
 
 fn seeds(usual: &[u64]) -> Vec<u64> {
     let Ok(given) = env::var("BATON_BACKUP_SEEDS") else { return usual.into() };
@@ -67,6 +71,13 @@ fn every_success_gives_the_right_bytes_in_a_fourth_share_of_stories() {
 fn nothing_that_a_rule_keeps_is_gone_after_remounts_failovers_and_restored_disks() {
     for seed in seeds(&KEEPING_SEEDS) {
         story::keeping::Keeping::tell(seed, KEEPING_STEPS);
+    }
+}
+
+#[test]
+fn every_last_write_is_backed_up_after_disks_come_and_go_and_catalogs_are_rebuilt() {
+    for seed in seeds(&OWING_SEEDS) {
+        owing::Owing::tell(seed, OWING_STEPS);
     }
 }
 

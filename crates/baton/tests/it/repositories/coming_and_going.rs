@@ -1,7 +1,10 @@
 //! Backups of VMs whose disks come and go one at a time.
 
+use baton_api::VolumeHealth;
+
 use super::workers::{back_up_once, job};
 use super::*;
+use crate::control_edges::{kill, revive};
 use crate::half_done::{lose_catalog, rebuild};
 use crate::upgrade::standbys::{FOLLOW, Pair};
 
@@ -73,11 +76,50 @@ fn a_disk_that_moves_to_another_vm_passes_to_its_standby() {
     first("attachment delete heir");
     write(&attach(&pair.first, "heir", &["heir", "data"])["data"], 7);
     first("backup create heir --host h2");
-    follow().failed(4, "standby vm has the volume data");
-    pair.update(2);
+    let kept = format!("volumes/data.former-{}", pair.record()["volumes"]["data"]);
     follow().ok();
+    assert_eq!(pair.second.api.get(&kept).status, 200);
+    pair.update(2);
     pair.run("standby promote heir").ok();
     assert_eq!(read(&pair.second, &["data"]), [7]);
+}
+
+/// H1149.
+#[test]
+fn a_vm_that_is_attached_under_a_new_name_gets_its_standbys_volumes() {
+    let pair = Pair::new();
+    let first = |words: &str| Ran::from(&mut pair.command(&pair.first, words)).ok();
+    pair.update(1);
+    // A backup of the volume alone takes it from no VM.
+    first("backup create disk --host h2");
+    pair.run("standby follow disk --host h1 --once").failed(4, "standby vm has the volume disk");
+    first("attachment delete vm");
+    write(&attach(&pair.first, "renamed", &["disk"])["disk"], 2);
+    first("backup create renamed --host h2");
+    for _ in 0..2 {
+        pair.run("standby follow vm renamed --host h1 --once").ok();
+    }
+    pair.run("standby promote renamed").ok();
+    pair.boot(2, 3);
+}
+
+/// H1164.
+#[test]
+fn a_former_disk_that_returns_after_a_rebuild_does_not_stop_a_standby() {
+    let pair = Pair::new();
+    pair.first.baton("volume create data --size 1M").ok();
+    pair.first.baton("attachment add-disk vm data").ok();
+    pair.update(1);
+    pair.first.baton("attachment remove-disk vm data").ok();
+    write(&attach(&pair.first, "rescue", &["data"])["data"], 7);
+    pair.update(2);
+    lose_catalog(&pair.second);
+    rebuild(&pair.second);
+    pair.first.baton("attachment delete rescue").ok();
+    pair.first.baton("attachment add-disk vm data").ok();
+    pair.update(3);
+    pair.run("standby promote vm").ok();
+    assert_eq!(read(&pair.second, &["disk", "data"]), [3, 7]);
 }
 
 /// H1275.
@@ -97,7 +139,6 @@ fn two_vms_that_swap_disks_stop_neither_standby() {
     first("attachment delete b");
     write(&attach(&pair.first, "a", &["a", "y"])["y"], 1);
     write(&attach(&pair.first, "b", &["b", "x"])["x"], 2);
-    round().failed(4, "so standby a waits");
     round().ok();
     pair.run("standby promote a").ok();
     pair.run("standby promote b").ok();
@@ -203,4 +244,129 @@ fn a_volume_does_not_pass_for_a_stopped_vm_that_was_never_backed_up() {
     cluster.api.vm("db", "h1", &["db", "data"], GIB);
     cluster.baton("attachment delete db").ok();
     site.run(&cluster, "backup create db --host h1").failed(4, "also has data");
+}
+
+fn at_version_21() -> Pair {
+    let pair = Pair::at_version(21, "");
+    pair.upgrade();
+    pair
+}
+
+/// L907. No log of version 21 names a volume's last VM.
+#[test]
+fn a_volume_does_not_pass_for_a_stopped_vm_that_a_rebuild_has_forgotten() {
+    let (cluster, site) = (&at_version_21().second, Site::new(None));
+    cluster.api.vm("db", "h1", &["db", "data"], GIB);
+    cluster.baton("attachment delete db").ok();
+    lose_catalog(cluster);
+    rebuild(cluster);
+    site.run(cluster, "backup create db --host h1").failed(4, "nothing tells whether");
+    attach(cluster, "db", &["db", "data"]);
+    site.back_up(cluster, "");
+}
+
+/// A VM that has had no backup has stopped, and has left a 2 in each of these volumes.
+fn stop_unsaved(cluster: &TestCluster, volumes: &[&str]) {
+    cluster.api.vm("db", "h1", volumes, GIB).exports.values().for_each(|uri| write(uri, 2));
+    cluster.baton("attachment delete db").ok();
+}
+
+fn make_last_backups(cluster: &TestCluster, site: &Site) {
+    let worker = site.worker(cluster, "");
+    wait_until("it was let go of", || job(cluster).is_null());
+    worker.end_with(Signal::TERM);
+}
+
+/// L906.
+#[test]
+fn a_stopped_vm_that_has_lost_a_volume_gets_a_last_backup_that_says_so() {
+    let (cluster, site) = (TestCluster::start(), Site::new(None));
+    let live = cluster.api.vm("db", "h1", &["root", "data"], GIB).exports;
+    back_up_once(&cluster, &site, "1w");
+    write(&live["data"], 2);
+    cluster.baton("attachment delete db").ok();
+    cluster.baton("volume delete root").ok();
+    cluster.baton("volume create root --size 1M").ok();
+    make_last_backups(&cluster, &site);
+    site.run(&cluster, "backup restore db --host h1 --prefix r-").failed(2, "lacks its disk root");
+    site.run(&cluster, "backup restore db --host h1 --prefix r- --only data").ok();
+    assert_eq!(read(&cluster, &["r-data"]), [2]);
+}
+
+/// L906.
+#[test]
+fn a_vm_that_stopped_before_version_22_is_owed_its_last_backup_after_a_rebuild() {
+    baton_known_bug::known_bug!("L906" fails with "no backup is owed");
+    let (cluster, site) = (&at_version_21().second, Site::new(None));
+    site.run(cluster, "backup schedule --all --every 1w").ok();
+    stop_unsaved(cluster, &["root"]);
+    lose_catalog(cluster);
+    rebuild(cluster);
+    assert!(!job(cluster).is_null(), "no backup is owed");
+}
+
+/// L1279.
+#[test]
+fn a_rebuild_forgets_the_last_backup_of_no_namesake() {
+    let (cluster, site) = (TestCluster::start(), Site::new(None));
+    site.run(&cluster, "backup schedule --all --every 1w").ok();
+    stop_unsaved(&cluster, &["old-root", "old-data"]);
+    stop_unsaved(&cluster, &["new"]);
+    lose_catalog(&cluster);
+    rebuild(&cluster);
+    make_last_backups(&cluster, &site);
+    let first = &site.ids(&cluster)[0];
+    site.run(&cluster, &format!("backup restore db {first} --host h1 --prefix r-")).ok();
+    assert_eq!(restored(&cluster, &site, &["r-old-root", "r-old-data", "r-new"]), [2; 3]);
+}
+
+/// L1273. The catalog is lost before the salvaged volume has a second node, or after.
+#[test]
+fn a_salvaged_volume_is_in_the_last_backup_after_a_rebuild() {
+    for is_placed in [false, true] {
+        let (cluster, site) = (TestCluster::start(), Site::new(None));
+        site.run(&cluster, "backup schedule --all --every 1w").ok();
+        stop_unsaved(&cluster, &["root", "data"]);
+        kill(&cluster, &["n1", "n2"]);
+        cluster.baton("volume salvage data --accept-data-loss").ok();
+        let wait_for_its_nodes = || {
+            let is_healthy = || cluster.api.volume("data").health == VolumeHealth::Healthy;
+            wait_until("it was placed", is_healthy);
+        };
+        if is_placed {
+            revive(&cluster, &["n1", "n2"]);
+            wait_for_its_nodes();
+            lose_catalog(&cluster);
+        } else {
+            lose_catalog(&cluster);
+            revive(&cluster, &["n1", "n2"]);
+        }
+        rebuild(&cluster);
+        wait_for_its_nodes();
+        make_last_backups(&cluster, &site);
+        site.run(&cluster, "backup restore db --host h1 --prefix r- --only data").ok();
+    }
+}
+
+/// L905.
+#[test]
+fn a_given_snapshot_of_a_vm_that_is_starting_does_not_pass_for_all_of_it() {
+    let (cluster, site) = (TestCluster::start(), Site::new(None));
+    cluster.api.vm("db", "h1", &["root", "data"], GIB);
+    site.back_up(&cluster, "");
+    cluster.baton("attachment delete db").ok();
+    attach(&cluster, "db", &["root"]);
+    cluster.api.snapshot("early", &["root"]);
+    site.back_up(&cluster, "--snapshot early");
+    site.run(&cluster, "backup restore db --host h1 --prefix r-").failed(2, "lacks its disk data");
+}
+
+/// L908. The writes are those of a mirror that the operator has begun by hand.
+#[test]
+fn a_half_mirrored_disk_that_nobody_has_marked_is_not_backed_up() {
+    baton_known_bug::known_bug!("L908" fails with "half a copy is backed up");
+    let (cluster, site) = (TestCluster::start(), Site::new(None));
+    write(&cluster.api.vm("db", "h1", &["root"], GIB).exports["root"], 1);
+    let made = site.run(&cluster, "backup create db --host h1");
+    assert_ne!(made.code, Some(0), "half a copy is backed up");
 }

@@ -91,3 +91,14 @@ fn an_image_is_imported_from_a_pipe_and_one_of_the_wrong_length_leaves_nothing()
     import("image2", "guessed").failed(2, "--format");
     assert_eq!((count(&cluster, "volumes"), count(&cluster, "attachments")), (3, 0));
 }
+
+/// W933.
+#[test]
+fn a_pipe_that_breaks_at_the_end_of_a_sector_is_not_imported() {
+    baton_known_bug::known_bug!("W933" fails with "half of the image has passed");
+    let (cluster, site) = (TestCluster::start(), Site::new(None));
+    let mut import = site.command(&cluster, "volume import half - --host h1");
+    let mut import = import.stdin(Stdio::piped()).spawn().unwrap();
+    import.stdin.take().unwrap().write_all(&noise(1, 8192)[..4096]).unwrap();
+    assert!(!import.wait().unwrap().success(), "half of the image has passed for all of it");
+}

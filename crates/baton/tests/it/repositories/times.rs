@@ -453,3 +453,30 @@ fn a_new_vm_is_not_overdue_for_its_namesake() {
     cluster.api.vm("db", "h1", &["new-disk"], MIB);
     assert!(due() > namesakes, "its wait counts from before it was made");
 }
+
+/// L905. The wrong clock makes it seem that the disk has been unplugged for long.
+#[test]
+fn a_standby_keeps_an_unplugged_disk_for_as_long_as_it_is_its_vms() {
+    let pair = Pair::new();
+    for name in ["kept", "deleted"] {
+        pair.first.baton(&format!("volume create {name} --size 1M")).ok();
+        pair.first.baton(&format!("attachment add-disk vm {name}")).ok();
+    }
+    pair.update(1);
+    pair.first.baton("attachment remove-disk vm kept").ok();
+    pair.first.baton("attachment remove-disk vm deleted").ok();
+    pair.update(2);
+    for byte in 3..7 {
+        if byte == 6 {
+            pair.first.baton("volume delete deleted").ok();
+        }
+        back_up_ahead(&pair, byte);
+        pair.run(FOLLOW).ok();
+    }
+    let record = pair.record();
+    assert_eq!(record["applied"]["volumes"], json!(["disk"]));
+    pair.run("standby promote vm").ok();
+    let volumes = pair.items("volumes");
+    let names = Vec::from_iter(volumes.as_array().unwrap().iter().map(|it| it["name"].clone()));
+    assert_eq!(names, ["disk", &format!("kept.former-{}", record["volumes"]["kept"])]);
+}

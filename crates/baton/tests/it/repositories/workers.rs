@@ -193,7 +193,10 @@ fn a_stopped_vms_last_writes_are_backed_up_unless_it_is_deleted() {
     wait_until("it was covered again", || !job(&cluster).is_null());
     cluster.baton("attachment delete db").ok();
     wait_until("its stop was seen", || job(&cluster)["stopped"] == true);
-    cluster.baton("volume delete data").ok();
+    for name in ["data", "root", "r-data", "r-root"] {
+        assert_eq!(job(&cluster)["stopped"], true);
+        cluster.baton(&format!("volume delete {name}")).ok();
+    }
     wait_until("it was let go of", || job(&cluster).is_null());
 }
 
