@@ -20,7 +20,7 @@ The sweep listed the data, and then the manifests twice, each by its path. A mis
 
 A job uses a folder through one handle, and an absence must be [confirmed](../absence-in-a-repository.md), in a bucket too. Nothing is freed while the folder of manifests is missing, or while a manifest is a link that leads nowhere.
 
-In a bucket, an empty listing frees nothing, however often it is given. Each VM has an empty object, `backups/anchor`, which is stored after a backup and before a deletion, and a listing without any root must have that.
+In a bucket, an empty listing frees nothing, however often it is given. Each VM has an empty object, `backups/anchor`, which is stored before a backup and before a deletion, and a listing without any root must have that.
 A manifest counts as missing only if a listing has its receipt alone. A page that the listing of data has does not count as missing.
 
 ## What it cost

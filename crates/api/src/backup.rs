@@ -6,7 +6,7 @@ use baton_proto::Since;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::words;
+use crate::{Limits, words};
 
 /// Which of a VM's backups are kept: each that any rule keeps, and always the newest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -64,6 +64,10 @@ pub struct BackupJob {
     /// them as left out. Only the answer to a claim has them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost: Vec<String>,
+    /// The ids of the volumes of later VMs of this name, whose backups must come after this one. Only the
+    /// answer to a claim has them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub successors: Vec<u64>,
     /// This period has had its backup, which this one must not push out. Only the answer to a claim says so.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub extra: bool,
@@ -181,6 +185,17 @@ pub struct StandbyUpdate {
     pub volumes: Vec<String>,
     /// That of the attachment through which it is written, and of the snapshot that then keeps it.
     pub name: String,
+    /// By volume, what it has set. It is noted only while a later update may have changed that. It needs version 22.
+    #[serde(default, skip_serializing_if = "Since::is_none")]
+    #[schema(value_type = Option<BTreeMap<String, StandbySettings>>)]
+    pub settings: Since<22, Option<BTreeMap<String, StandbySettings>>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StandbySettings {
+    pub limits: Limits,
+    pub follows: Option<FollowedBackup>,
 }
 
 words! {

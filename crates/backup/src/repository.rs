@@ -349,9 +349,9 @@ impl Vm {
         Ok(())
     }
 
-    /// Comes before a root is deleted, and after each backup, since a bucket may be full by then. If it
-    /// fails, a sweep may free less.
-    pub(crate) async fn anchor(&self) {
+    /// Comes before a root is deleted, and should come before each backup, since a bucket may be full
+    /// after that. If it fails, a sweep may free less.
+    pub async fn anchor(&self) {
         let (path, shared) = (self.root_path(ANCHOR), &self.shared);
         if let Storage::Bucket(_) = shared.storage
             && matches!(shared.confirmed(|| shared.storage.find(&path)).await, Ok(None))

@@ -15,7 +15,8 @@ use crate::read::damage_apart;
 use crate::seal::random;
 use crate::tasks::{PACKS_AT_ONCE, PAGES_AT_ONCE, blocking, each};
 use crate::{
-    BackupId, Disk, Error, Evidence, Hold, Manifest, Map, Origin, Progress, Result, Source, Vm,
+    ABANDON_AFTER, BackupId, Disk, Error, Evidence, Hold, Manifest, Map, Origin, Progress, Result,
+    Source, Vm,
 };
 
 const PACK_BLOCKS: usize = (4 << 20) / BLOCK_BYTES;
@@ -74,7 +75,7 @@ struct WrittenPage {
 
 impl Vm {
     /// It is listed only once it is whole. If it is cut short its hold stays, and the next backup
-    /// sends no pack again that this one has stored.
+    /// sends no pack again that this one has stored. One that runs out of room frees those instead.
     pub async fn back_up(&self, new: NewBackup, progress: Arc<dyn Progress>) -> Result<Manifest> {
         const OVERTAKEN: Error =
             Error::Overtaken("another backup or a pruning of this VM has overtaken this backup");
@@ -127,6 +128,14 @@ impl Vm {
         if matches!(disks, Err(Error::Damaged { .. })) && !self.has_root(&hold.name()).await? {
             return Err(OVERTAKEN);
         }
+        // Or what it has stored would keep the repository full for every other VM.
+        if matches!(disks, Err(Error::NoRoom(_))) {
+            let of_its_run = unfinished.iter().filter(|(_, it)| it.run == Some(run));
+            for name in of_its_run.map(|it| it.0.clone()).chain([hold.name()]) {
+                drop(self.delete_root(&name).await);
+            }
+            drop(self.sweep(ABANDON_AFTER).await);
+        }
         // One hold is enough to keep the run, however often it fails.
         if disks.is_err() && is_resumed {
             drop(self.delete_root(&hold.name()).await);
@@ -162,7 +171,7 @@ impl Vm {
         for name in unfinished.into_iter().map(|it| it.0).chain([hold.name(), last.name()]) {
             drop(self.delete_root(&name).await);
         }
-        tokio::join!(self.anchor(), self.protect_label());
+        self.protect_label().await;
         Ok(manifest)
     }
 }

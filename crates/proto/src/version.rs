@@ -80,6 +80,8 @@ impl Version {
     pub const VACANT_DESTINATIONS: Self = Self(21);
     /// A volume's log names the VM that it last left, and says whether that is owed a backup.
     pub const LAST_VM_LABELS: Self = Self(22);
+    /// A standby's record keeps the settings that an unfinished update may have changed.
+    pub const STANDBY_SETTINGS: Self = Self(22);
     /// An attachment remembers the slots of the disks that have left it.
     pub const USED_SLOTS: Self = Self(22);
     /// A member can be told that the roster does not list its key.

@@ -58,6 +58,8 @@ struct Past {
     base: Option<(Snapshot, Manifest)>,
     superseded: Vec<Position>,
     members: Members,
+    /// The ids of the volumes of later VMs of this name.
+    successors: Vec<u64>,
 }
 
 impl Create {
@@ -109,8 +111,15 @@ impl Create {
         }
 
         let (snapshot, earlier) = take(api, vm, job, &names, &mut past, interruptions).await?;
+        let is_its = |id: &u64| snapshot.disks.iter().any(|it| it.volume_id == Some(*id));
+        if let Some(job) = job.filter(|it| !it.successors.iter().any(is_its)) {
+            past.successors.clone_from(&job.successors);
+        }
+        // An earlier VM has no next backup, and leaves the present one its base.
+        let is_next_base = past.successors.is_empty();
         let made = self.copy(api, vm, &snapshot, past, progress, interruptions).await;
-        snapshots::tidy(api, if made.is_ok() { earlier } else { vec![snapshot] }).await;
+        let needless = if made.is_ok() && is_next_base { earlier } else { vec![snapshot] };
+        snapshots::tidy(api, needless).await;
         made
     }
 
@@ -122,7 +131,7 @@ impl Create {
             superseded.extend(history.superseded_with(id));
         }
         let base = find_base(api, vm, &history).await?;
-        Ok(Past { base, history, superseded, members: Members::default() })
+        Ok(Past { base, history, superseded, members: Members::default(), successors: Vec::new() })
     }
 
     /// Fails unless an attachment or a volume has the name.
@@ -169,11 +178,13 @@ impl Create {
         api: &Client,
         snapshot: &Snapshot,
         cluster: &str,
+        successors: &[u64],
     ) -> Result<Option<Late>, Error> {
-        if self.snapshot.is_none() {
+        if self.snapshot.is_none() && successors.is_empty() {
             return Ok(None);
         }
         let mut late = Late::default();
+        late.successors.extend(successors.iter().filter_map(|&it| identity(cluster, Some(it))));
         for disk in snapshot.disks.iter().filter(|it| it.volume_id.is_some()) {
             match if_found(api.volume(&disk.volume).await)? {
                 Some(holder) if disk.volume_id == Some(holder.id) => {
@@ -190,7 +201,7 @@ impl Create {
         api: &Client,
         vm: &Vm,
         snapshot: &Snapshot,
-        Past { history, base, superseded, members }: Past,
+        Past { history, base, superseded, members, successors }: Past,
         progress: Arc<dyn Progress>,
         interruptions: &mut Interruptions,
     ) -> Result<Manifest, Error> {
@@ -230,7 +241,7 @@ impl Create {
                 history,
                 base: base.as_ref().map(|it| it.1.id),
                 follows: superseded.into_iter().chain(restored_after).collect(),
-                late: self.late(api, snapshot, &cluster).await?,
+                late: self.late(api, snapshot, &cluster, &successors).await?,
             };
             let origin = snapshot.into();
             let new = NewBackup {
@@ -244,6 +255,7 @@ impl Create {
                 unplugged: members.unplugged(&snapshot.created),
                 evidence,
             };
+            vm.anchor().await;
             Ok(vm.back_up(new, progress).await?)
         };
         let made = interruptions.cut_short(copy).await;

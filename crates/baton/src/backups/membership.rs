@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use baton_api::{
     BackupJob, Change, Client, Code, DISKS_MAX, Volume, VolumeHealth, is_exporter, is_scaffolding,
 };
-use baton_backup::{History, Manifest, Unplugged, Vm};
+use baton_backup::{History, Manifest, Summary, Unplugged, Vm};
 use baton_plan::aside;
 use baton_proto::ERA_BUMP;
 use jiff::{SignedDuration, Timestamp};
@@ -21,6 +21,8 @@ use crate::remote::if_found;
 
 /// No start or stop takes so long.
 const UNPLUGGED_FOR: SignedDuration = SignedDuration::from_hours(1);
+/// How many manifests are read in search of a VM's last backup.
+const SEARCHED_MAX: usize = 32;
 /// Each takes a call at each backup.
 const FORMER_DISKS_MAX: usize = 8 * DISKS_MAX;
 
@@ -215,8 +217,8 @@ fn is_unplugged_for_good(noted: &Unplugged, as_of: &str) -> bool {
     times.is_some_and(|(since, as_of)| as_of.duration_since(since) >= UNPLUGGED_FOR)
 }
 
-/// The newest backup, or else this cluster's newest, if it has one of these volumes. Any other is of
-/// another VM that has had the name.
+/// The newest backup that has one of these volumes, of the very newest and this cluster's latest. Those
+/// after it are of other VMs that have had the name.
 async fn last_backup(
     api: &Client,
     vm: &Vm,
@@ -226,7 +228,11 @@ async fn last_backup(
 ) -> Result<Option<Manifest>, Error> {
     use baton_backup::Error::{Damaged, NotFound};
     let readable = || history.backups().filter(|it| it.is_readable());
-    let own = readable().rfind(|it| it.cluster.as_deref() == Some(cluster));
+    let own = readable().rev().filter(|it| it.cluster.as_deref() == Some(cluster));
+    let may_be_its = |(age, it): &(usize, &Summary)| {
+        *age == 0 || it.volumes().chain(&it.left_out).any(|name| present.contains(name))
+    };
+    let own = own.enumerate().filter(may_be_its).take(SEARCHED_MAX).map(|it| it.1);
     for backup in readable().next_back().into_iter().chain(own) {
         let manifest = match vm.manifest(backup.id).await {
             Err(NotFound(_) | Damaged { .. }) => continue,
@@ -293,6 +299,7 @@ async fn is_forgotten(api: &Client, name: &str) -> Result<bool, Error> {
     let events = if_found(api.history(name).await)?.map(|it| it.events).unwrap_or_default();
     let mut owners = events.iter().filter(|it| it.change == Change::Owner);
     Ok(volume.generation > 0
+        && !volume.unfinished
         && owners.all(|it| it.number >= volume.id + ERA_BUMP)
         && holder(api, &volume).await?.is_none())
 }

@@ -13,8 +13,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use baton_api::{
-    Change, Client, Code, Origin, Standby, StandbyState, StandbyUpdate, Volume, VolumeChange,
-    backup_snapshots, is_scaffolding, is_standbys, last_writer,
+    Change, Client, Code, Origin, Standby, StandbySettings, StandbyState, StandbyUpdate, Volume,
+    VolumeChange, backup_snapshots, is_scaffolding, is_standbys, last_writer,
 };
 use baton_backup::{BackupId, Before, Disk, Manifest, Repository, Sink, Vm, ZerosLast};
 use baton_proto::{Since, Version, with_suffix};
@@ -295,7 +295,9 @@ impl<'a> Turn<'a> {
             backup: manifest.id.to_string(),
             volumes: volumes.clone(),
             name: name.clone(),
+            settings: Since(None),
         };
+        self.note_settings().await?;
         let unfinished = self.record.applying.replace(update);
         let is_whole = is_whole_after(unfinished.as_ref());
         self.save().await?;
@@ -364,6 +366,24 @@ impl<'a> Turn<'a> {
     async fn storable(&self, cluster: Option<String>) -> Result<Option<String>, Error> {
         let has_field = self.api.versions().await?.cluster >= Version::FOLLOWED_CLUSTERS.0;
         Ok(cluster.filter(|_| has_field))
+    }
+
+    /// An update changes the volumes' settings before it is whole, so undoing it needs the earlier ones.
+    async fn note_settings(&mut self) -> Result<(), Error> {
+        let Some(applied) = self.record.applied.as_mut().filter(|it| it.settings.is_none()) else {
+            return Ok(());
+        };
+        if self.api.versions().await?.cluster >= Version::STANDBY_SETTINGS.0 {
+            let mut settings = BTreeMap::new();
+            for name in &applied.volumes {
+                if let Some(Volume { limits, follows, .. }) = if_found(self.api.volume(name).await)?
+                {
+                    settings.insert(name.clone(), StandbySettings { limits, follows });
+                }
+            }
+            applied.settings = Since(Some(settings));
+        }
+        Ok(())
     }
 
     /// Gives the volumes the backup's settings, and its position, so that a promotion needs neither.
@@ -478,6 +498,7 @@ impl<'a> Turn<'a> {
             self.discard(unfinished).await?;
             let former = self.settle(is_former_disk).await?;
             self.record.volumes.retain(|name, _| former.iter().all(|it| it.name != *name));
+            self.record.applied.iter_mut().for_each(|it| it.settings = Since(None));
             self.record.state = StandbyState::Promoted;
             self.save().await?;
             for volume in &former {
@@ -640,13 +661,23 @@ impl<'a> Turn<'a> {
         let mut kept = Vec::new();
         let (api, names) = (self.api, Vec::from_iter(self.record.volumes.keys().cloned()));
         let (applied, unchanged) = (self.record.applied.clone(), self.detach().await?);
-        for name in names.iter().filter(|name| !unchanged.contains(name)) {
+        let names = Vec::from_iter(names.iter().filter(|name| !unchanged.contains(name)));
+        let saved = match applied.as_ref().filter(|_| !names.is_empty()) {
+            Some(applied) => if_found(api.snapshot(&applied.name).await)?.map(|it| it.disks),
+            None => None,
+        };
+        for name in names {
+            // A disk that has passed to another standby may have come back since, as a new volume.
+            let id = self.record.volumes[name];
+            let mut its = saved.iter().flatten().filter(|it| it.volume == *name);
+            let is_new = its.any(|it| it.volume_id.is_some_and(|saved| saved != id));
             match (
                 self.volume(name).await?,
-                applied.as_ref().filter(|it| it.volumes.contains(name)),
+                applied.as_ref().filter(|it| it.volumes.contains(name) && !is_new),
             ) {
                 (Some(volume), Some(applied)) => {
                     api.meaning(volume.meant()).revert(name, &applied.name).await?;
+                    self.put_settings_back(name, applied).await?;
                 }
                 (None, Some(_)) => {
                     let vm = &self.record.name;
@@ -664,6 +695,21 @@ impl<'a> Turn<'a> {
             }
         }
         Ok(kept)
+    }
+
+    async fn put_settings_back(&self, name: &str, applied: &StandbyUpdate) -> Result<(), Error> {
+        let noted = applied.settings.0.as_ref().and_then(|it| it.get(name));
+        let Some(StandbySettings { limits, follows }) = noted.cloned() else { return Ok(()) };
+        let Some(volume) = self.volume(name).await? else { return Ok(()) };
+        let change = VolumeChange {
+            limits: Some(limits).filter(|it| *it != volume.limits),
+            follows: follows.filter(|it| Some(it) != volume.follows.as_ref()),
+            ..VolumeChange::default()
+        };
+        if change != VolumeChange::default() {
+            self.api.meaning(volume.meant()).change_volume(name, &change).await?;
+        }
+        Ok(())
     }
 
     /// The standby's own volume of that name, as it was at a moment within this turn.

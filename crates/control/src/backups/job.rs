@@ -99,6 +99,9 @@ struct Claim {
 struct Namesakes {
     /// The volumes of each.
     owed: Vec<BTreeSet<VolumeId>>,
+    /// Those of later VMs of its name that are gone, if the job has [passed back](Job::pass_back).
+    #[serde(default)]
+    later: BTreeSet<VolumeId>,
     failure: Option<(u64, String)>,
 }
 
@@ -271,6 +274,26 @@ impl Job {
         self.claim.as_ref().filter(|it| it.is_namesakes.0).and(self.namesakes().first())
     }
 
+    /// The volumes of the VMs that have had the name after the one whose backup has been claimed.
+    pub fn successors(&self) -> BTreeSet<VolumeId> {
+        let present = self.volumes.0.iter().filter(|_| self.claimed_namesake().is_some());
+        present.chain(&self.namesakes.0.later).copied().collect()
+    }
+
+    /// The job in another repository, which is owed all that this one is.
+    pub fn moved_to(&self, schedule: &BackupSchedule, now_ms: u64) -> Option<Self> {
+        let mut job = Self {
+            attached: self.attached.clone(),
+            debts: self.debts.clone(),
+            ..Self::new(&self.attachment, schedule, now_ms)
+        };
+        job.namesakes.0 = Namesakes { failure: None, ..self.namesakes.0.clone() };
+        job.volumes.0 = &self.volumes.0 | &self.debts.0.unsaved;
+        job.stop.0 = self.stop.0.map(|_| Stop::Owed);
+        let owes_nothing = self.stop.0 == Some(Stop::Made) && self.namesakes().is_empty();
+        (!self.is_resting() && !owes_nothing).then_some(job)
+    }
+
     pub fn forget_namesake(&mut self, volumes: &BTreeSet<VolumeId>) {
         if self.claimed_namesake() == Some(volumes) {
             self.claim.iter_mut().for_each(|claim| claim.began_ms = 0);
@@ -282,6 +305,7 @@ impl Job {
     /// For a VM that is gone. The job becomes its latest namesake's, if it has one.
     pub fn pass_back(&self, now_ms: u64) -> Option<Self> {
         let mut namesakes = self.namesakes.clone();
+        add_debts(&mut namesakes.0.later, self.volumes.0.iter().copied());
         Some(Self {
             volumes: Since(namesakes.0.owed.pop()?),
             namesakes,
@@ -320,6 +344,7 @@ impl Job {
 
     pub fn wake(&mut self, now_ms: u64) {
         let was_away = self.rests_since_ms.0.take().is_some() | self.stop.0.take().is_some();
+        self.namesakes.0.later.clear();
         if was_away && self.last_ms.is_some() {
             self.since_ms = now_ms;
         }
@@ -369,7 +394,7 @@ impl Job {
     }
 
     fn namesake_due_ms(&self, now_ms: u64) -> Option<u64> {
-        let Namesakes { owed, failure } = &self.namesakes.0;
+        let Namesakes { owed, failure, .. } = &self.namesakes.0;
         let retry = self.retry_ms(failure.as_ref(), STOPPED_RETRY_MS_MAX, now_ms);
         (!owed.is_empty()).then(|| self.since_ms.min(now_ms).max(retry))
     }
@@ -492,6 +517,7 @@ impl Job {
             stopped: self.is_stopped(),
             volumes: Vec::new(),
             lost: Vec::new(),
+            successors: Vec::new(),
             extra: false,
             error: self.error().map(String::from),
         }

@@ -196,6 +196,7 @@ impl Schedules {
         Ok(BackupJob {
             volumes: volumes.into_values().map(|it| it.name).chain(lost.clone()).collect(),
             lost,
+            successors: row.successors().iter().map(|it| it.0).collect(),
             stopped: job.stopped || namesake.is_some(),
             extra: row.has_had_regular(now_ms()),
             ..job
@@ -572,7 +573,10 @@ fn wanted(
     let default = default.filter(|_| stopped::is_vm(vm));
     let (schedule, now) = (own.or(default).filter(|it| it.every_s > 0)?, now_ms());
     let schedule = &without_id(schedule.clone());
-    let old = old.filter(|job| job.schedule.repository == schedule.repository).cloned();
+    let old = old.and_then(|job| match job.schedule.repository == schedule.repository {
+        true => Some(job.clone()),
+        false => job.moved_to(schedule, now),
+    });
     if own.is_none() && life != Life::Attached {
         let mut job = old.filter(|job| !job.has_expired(now))?;
         if life == Life::Stopped && job.stop() {

@@ -137,7 +137,12 @@ impl<'a> Traces<'a> {
         let update = |called: &String, ids: &[VolumeId]| {
             let known = old.applied.iter().chain(&old.applying).find(|it| it.name == *called);
             let backup = known.map(|it| it.backup.clone()).unwrap_or_default();
-            StandbyUpdate { backup, volumes: ids.iter().map(name).collect(), name: called.clone() }
+            StandbyUpdate {
+                backup,
+                volumes: ids.iter().map(name).collect(),
+                name: called.clone(),
+                settings: Default::default(),
+            }
         };
         Some(Standby {
             volumes: attached.iter().chain(&kept).map(|id| (name(id), id.0)).collect(),

@@ -145,6 +145,53 @@ fn two_vms_that_swap_disks_stop_neither_standby() {
     assert_eq!(read(&pair.second, &["y", "x"]), [1, 2]);
 }
 
+/// H1542. The update is one that has made a new `data`, and was then cut short.
+#[test]
+fn a_standby_that_has_given_a_disk_up_and_is_getting_it_back_can_be_promoted() {
+    let pair = Pair::new();
+    let first = |words: &str| Ran::from(&mut pair.command(&pair.first, words)).ok();
+    first("volume create data --size 1M");
+    first("attachment add-disk vm data");
+    pair.update(1);
+    first("attachment remove-disk vm data");
+    attach(&pair.first, "heir", &["data"]);
+    first("backup create heir --host h2");
+    pair.run("standby follow heir --host h1 --once").ok();
+    first("attachment delete heir");
+    first("attachment add-disk vm data");
+    pair.back_up(2);
+    let _follower = stopped_at_its_snapshot(&pair);
+    pair.run("standby promote vm").ok();
+    pair.boot(1, 3);
+}
+
+/// W1544.
+#[test]
+fn a_promotion_undoes_the_settings_of_an_unfinished_update() {
+    let pair = Pair::new();
+    pair.update(1);
+    let before = pair.second.api.volume("disk");
+    pair.first.baton("volume limit disk --iops 100").ok();
+    pair.back_up(2);
+    let _follower = stopped_at_its_snapshot(&pair);
+    assert_ne!(pair.second.api.volume("disk").limits, before.limits);
+    pair.run("standby promote vm").ok();
+    let after = pair.second.api.volume("disk");
+    assert_eq!((after.limits, after.follows), (before.limits, before.follows));
+}
+
+/// A follower whose update has written everything. Its next call is held for as long as this lives.
+fn stopped_at_its_snapshot(pair: &Pair) -> (Background, mpsc::Sender<()>) {
+    let (url, posts) = holding_posts(&pair.second.api());
+    let follower = Background::spawn(pair.command(&pair.second, FOLLOW).env("BATON_API", url));
+    let is_described = |_: &_| {
+        let follows = pair.second.api.volume("disk").follows;
+        follows.is_some_and(|it| pair.record()["applying"]["backup"] == it.backup)
+    };
+    let next = || posts.recv_timeout(Duration::from_secs(60)).unwrap();
+    (follower, std::iter::repeat_with(next).find(is_described).unwrap())
+}
+
 /// H1040.
 #[test]
 fn a_standby_follows_a_vm_that_is_restored_from_before_a_growth() {
@@ -318,6 +365,26 @@ fn a_rebuild_forgets_the_last_backup_of_no_namesake() {
     let first = &site.ids(&cluster)[0];
     site.run(&cluster, &format!("backup restore db {first} --host h1 --prefix r-")).ok();
     assert_eq!(restored(&cluster, &site, &["r-old-root", "r-old-data", "r-new"]), [2; 3]);
+}
+
+/// L1545, W1541. The present VM is backed up first, and is gone before its next backup.
+#[test]
+fn an_earlier_vms_last_backup_is_whole_and_comes_before_its_namesakes() {
+    let (cluster, site) = (TestCluster::start(), Site::new(None));
+    let live = cluster.api.vm("db", "h1", &["old-root", "old-data"], GIB).exports;
+    back_up_once(&cluster, &site, "1w");
+    write(&live["old-data"], 2);
+    cluster.baton("attachment remove-disk db old-data").ok();
+    cluster.baton("attachment delete db").ok();
+    write(&cluster.api.vm("db", "h1", &["new"], GIB).exports["new"], 3);
+    let present = site.back_up(&cluster, "");
+    cluster.baton("attachment delete db").ok();
+    cluster.baton("volume delete new").ok();
+    make_last_backups(&cluster, &site);
+    let ids = site.ids(&cluster);
+    assert_eq!(ids[2..], [present]);
+    site.run(&cluster, &format!("backup restore db {} --host h1 --prefix r-", ids[1])).ok();
+    assert_eq!(restored(&cluster, &site, &["r-old-root", "r-old-data", "r-new"]), [0, 2, 3]);
 }
 
 /// L1273. The catalog is lost before the salvaged volume has a second node, or after.

@@ -129,6 +129,19 @@ fn a_worker_prunes_a_repository_that_is_too_full_for_a_backup() {
     wait_until("it had made a backup", || job(&cluster)["last"].is_string());
 }
 
+/// H1543.
+#[test]
+fn a_backup_that_does_not_fit_leaves_the_room_to_other_vms() {
+    let (cluster, site) = (TestCluster::start(), Site::new(None));
+    fill(&cluster.api.vm("big", "h1", &["big"], GIB).exports["big"], 1, 48);
+    fill(&cluster.api.vm("db", "h1", &["db"], GIB).exports["db"], 2, 16);
+    let script = format!(
+        "mkdir folder && mount -t tmpfs -o size=32M none folder && \
+         ! {BATON} backup create big --host h2 && {BATON} backup create db --host h2"
+    );
+    Ran::from(&mut site.unshared(&cluster, "--map-root-user --mount", &script)).ok();
+}
+
 /// Has a worker make one backup by the default schedule, and stops it. Returns the job's `last`.
 pub(super) fn back_up_once(cluster: &TestCluster, site: &Site, every: &str) -> Value {
     site.run(cluster, &format!("backup schedule --all --every {every}")).ok();

@@ -235,6 +235,25 @@ async fn a_stopped_vms_volumes_that_have_no_label_are_given_one() {
     assert_eq!(labelled_as_owed(&rig), [1, 2].into());
 }
 
+/// L1540.
+#[tokio::test(flavor = "multi_thread")]
+async fn last_backups_follow_the_schedule_to_another_repository() {
+    let rig = with_a_vm().await;
+    stop(&rig).await;
+    attach(&rig, "db", &["other"]).await;
+    stop(&rig).await;
+    let mut transaction = rig.catalog.transaction();
+    let moved = json!({ "repository": "/new", "every_s": 86_400 });
+    transaction.put::<BackupSchedule>(&from_value(moved).unwrap());
+    transaction.commit().await.unwrap();
+    survey(&rig).await;
+    assert_eq!(rig.calls.schedules.due("/new", false).unwrap().items.len(), 1);
+    assert_eq!(labelled_as_owed(&rig), [1, 2, 3].into());
+    for owed in [Some("root data"), Some("other"), None] {
+        assert_eq!(back_up(&rig).await.as_deref(), owed);
+    }
+}
+
 /// L466.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_run_between_two_surveys_is_owed_a_backup() {
