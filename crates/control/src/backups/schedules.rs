@@ -178,8 +178,11 @@ impl Schedules {
         let row: Job = self.catalog.known("backup-job", vm).await?;
         let volumes = Vec::from_iter(detached_volumes(&self.catalog, &row).await?.into_values());
         // A stopped VM's disks can be snapshotted only once each is fenced.
+        let is_fencing = volumes.iter().any(is_set_aside);
+        // A claim on a VM that is gone would hold up the survey until it had lapsed.
+        let is_gone = volumes.is_empty() && row.claimed_namesake().is_none();
         let is_ready = !(row.is_stopped()
-            && (volumes.iter().any(is_set_aside) || awaits_successor(&self.catalog, &row).await?));
+            && (is_fencing || is_gone || awaits_successor(&self.catalog, &row).await?));
         let (job, is_granted) =
             self.change(vm, |job| is_ready && job.claim(worker, now_ms())).await?;
         let row: Job = self.catalog.known("backup-job", vm).await?;
