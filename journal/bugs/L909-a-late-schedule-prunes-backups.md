@@ -2,7 +2,8 @@
 
 ## Status
 
-Fixed.
+Fixed for the command line's calls that can lose data. A program that sends no guard is still exposed.
+Nothing in such a call tells a late copy from a new one, and to refuse it would break each program that follows the guides of 0.4.0.
 
 ## Who found it
 
@@ -23,12 +24,16 @@ A change of a node's drives and the deletion of a schedule draw one too. Our cli
 
 A revision for each node would be refused less often, but needs a new version, and covers no host. A deadline would not have stopped a call that is three seconds late.
 
-Calls that lose no data have no guard: closing a remnant's export, withdrawing an invitation, and a drain. Nor has a rebuild of the catalog, which does nothing to a current one.
+Drains of nodes, racks, zones and drives, a host's maintenance and the shared settings take the same guard. A call with several commits checks each against the revision that its last one has left.
+
+No attempt was made for inviting, withdrawing an invitation, closing a remnant's export, or the `catalog` calls, which must work without a revision. A drain of a node that is drained already draws no revision, so it does not stop an undrain from before it.
 
 ## What it cost
 
-One or two more requests for each such command. After 16 refusals in a row the client sends the call unguarded, so that no stream of changes holds up a revocation.
+One or two more requests for each such command. At first the client sent the call unguarded after 16 refusals in a row. It now fails with `changed` after 1,024.
 
 ## Tests
 
 `a_late_schedule_spares_a_later_one_and_does_not_undo_a_deletion` and `a_late_call_on_a_member_or_a_drive_is_refused_once_the_cluster_has_changed`.
+
+`a_late_drain_or_setting_does_not_undo_a_later_one`. `a_late_schedule_with_no_guard_spares_a_later_one` is expected to fail.

@@ -18,8 +18,8 @@ use crate::*;
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A controller whose machine acknowledges nothing for this long is dead or cut off.
 const SILENCE: Duration = Duration::from_secs(2);
-/// After so many, a call goes without its guard, so that no stream of changes can hold up a revocation.
-const GUARDED_TRIES_MAX: usize = 16;
+/// A call fails once the cluster has changed under it so often. Each of a fleet's concurrent calls may cost it one.
+const GUARDED_TRIES_MAX: usize = 1024;
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(10);
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(320);
 
@@ -436,7 +436,7 @@ impl Client {
         name: &str,
         change: crate::HostChange,
     ) -> Result<crate::Host, Error> {
-        self.answer(Method::PATCH, &path!("hosts/{}", name), &|it| it.json(&change)).await
+        self.as_of_now(Method::PATCH, &path!("hosts/{}", name), None, &|it| it.json(&change)).await
     }
 
     pub async fn upkeep(&self) -> Result<crate::UpkeepSettings, Error> {
@@ -447,7 +447,7 @@ impl Client {
         &self,
         change: crate::UpkeepSettings,
     ) -> Result<crate::UpkeepSettings, Error> {
-        self.answer(Method::PATCH, "upkeep", &|it| it.json(&change)).await
+        self.as_of_now(Method::PATCH, "upkeep", None, &|it| it.json(&change)).await
     }
 
     pub async fn node(&self, name: &str) -> Result<Node, Error> {
@@ -456,13 +456,13 @@ impl Client {
 
     /// Starts a drain, which is done when [`node`](Self::node) shows no targets.
     pub async fn drain_node(&self, name: &str) -> Result<Node, Error> {
-        self.call(Method::POST, &path!("nodes/{}/drain", name)).await
+        self.post_as_of_now(&path!("nodes/{}/drain", name), None, &|it| it).await
     }
 
     /// The same, and none of its replicas is rebuilt for so long.
     pub async fn drain_node_for(&self, name: &str, window_s: u64) -> Result<Node, Error> {
         let options = crate::DrainOptions { window_s: Some(window_s), if_draining: false };
-        self.post(&path!("nodes/{}/drain", name), &options).await
+        self.post_as_of_now(&path!("nodes/{}/drain", name), None, &|it| it.json(&options)).await
     }
 
     pub async fn drain_domain(
@@ -471,7 +471,8 @@ impl Client {
         name: &str,
         drain: crate::RackDrain,
     ) -> Result<crate::Rack, Error> {
-        self.post(&path!("{}s/{}/drain", domain.noun(), name), &drain).await
+        let call = path!("{}s/{}/drain", domain.noun(), name);
+        self.post_as_of_now(&call, None, &|it| it.json(&drain)).await
     }
 
     pub async fn undrain_domain(
@@ -479,7 +480,7 @@ impl Client {
         domain: crate::Domain,
         name: &str,
     ) -> Result<crate::Rack, Error> {
-        self.call(Method::POST, &path!("{}s/{}/undrain", domain.noun(), name)).await
+        self.post_as_of_now(&path!("{}s/{}/undrain", domain.noun(), name), None, &|it| it).await
     }
 
     pub async fn can_stop(&self, node: &str, with: &[String]) -> Result<crate::CanStop, Error> {
@@ -548,9 +549,7 @@ impl Client {
     }
 
     pub async fn remove_drive(&self, node: &str, path: &str) -> Result<Vec<Drive>, Error> {
-        let (call, drive) =
-            (path!("nodes/{}/drives/remove", node), DrivePath { path: path.into() });
-        Ok(self.post_as_of_now::<Page<_>>(&call, None, &|it| it.json(&drive)).await?.items)
+        self.change_drive(&path!("nodes/{}/drives/remove", node), path).await
     }
 
     /// The write-off that the node waits for. It is answered without a catalog.
@@ -575,7 +574,8 @@ impl Client {
     }
 
     async fn change_drive(&self, call: &str, path: &str) -> Result<Vec<Drive>, Error> {
-        Ok(self.post::<Page<_>>(call, &DrivePath { path: path.to_owned() }).await?.items)
+        let drive = DrivePath { path: path.to_owned() };
+        Ok(self.post_as_of_now::<Page<_>>(call, None, &|it| it.json(&drive)).await?.items)
     }
 
     pub async fn host(&self, name: &str) -> Result<Host, Error> {
@@ -708,15 +708,29 @@ impl Client {
         self.meaning(meant).delete(path).await
     }
 
-    /// Names the cluster's revision, or the `schedule` that it replaces, so that a try which runs after
-    /// its caller has gone undoes no later change. While the caller waits, it looks again.
     async fn post_as_of_now<T: DeserializeOwned>(
         &self,
         path: &str,
         schedule: Option<&str>,
         fill: Fill<'_>,
     ) -> Result<T, Error> {
-        for _ in (0..GUARDED_TRIES_MAX).filter(|_| self.meant == Meant::default()) {
+        self.as_of_now(Method::POST, path, schedule, fill).await
+    }
+
+    /// Names the cluster's revision, or the `schedule` that it replaces, so that a try which runs after
+    /// its caller has gone undoes no later change. While the caller waits, it looks again.
+    async fn as_of_now<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        schedule: Option<&str>,
+        fill: Fill<'_>,
+    ) -> Result<T, Error> {
+        if self.meant != Meant::default() {
+            return self.answer(method, path, fill).await;
+        }
+        let mut tries = 0;
+        loop {
             let mut meant = Meant::default();
             if let Some(schedule) = schedule {
                 meant =
@@ -726,12 +740,12 @@ impl Client {
                 // A controller of release 0.4.0 has none, and ignores these guards.
                 meant.revision = self.find::<Revision>("revision").await?.map(|it| it.revision);
             }
-            match self.meaning(meant).answer(Method::POST, path, fill).await {
-                Err(error) if error.code() == Some(Code::Changed) => {}
+            tries += 1;
+            match self.meaning(meant).answer(method.clone(), path, fill).await {
+                Err(error) if error.code() == Some(Code::Changed) && tries < GUARDED_TRIES_MAX => {}
                 answer => return answer,
             }
         }
-        self.answer(Method::POST, path, fill).await
     }
 
     async fn find<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, Error> {

@@ -18,7 +18,7 @@ pub struct Meant {
     #[serde(rename = "if_id")]
     pub id: Option<u64>,
     /// The `revision` of the volume or standby, or of the attachment whose migration is to begin.
-    /// A call on a member, a drive or a schedule takes the cluster's [`Revision`].
+    /// A call on a member, a drive, a schedule or the settings takes the cluster's [`Revision`].
     #[serde(rename = "if_revision")]
     pub revision: Option<u64>,
     /// The `generation` of the attachment, migration or export. Only calls on those take it.
@@ -29,7 +29,7 @@ pub struct Meant {
     pub snapshot: Option<u64>,
 }
 
-/// Changes with any member, with a node's mode, disks or list of drives, and when a schedule is deleted.
+/// Changes with any member, with a node's mode, disks or drives, with the settings, and when a schedule is deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Revision {
     pub revision: u64,

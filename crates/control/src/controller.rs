@@ -140,7 +140,7 @@ impl Controller {
             Arc::new(Versions::new(&name, version, catalog.clone(), links.clone(), fleet.clone()));
         let witnesses = Witnesses::new(&catalog, &links, &fleet, &versions);
         let (configured, upkeep) = (upkeep.clone(), SharedUpkeep::new(upkeep));
-        let settings = Settings::new(&name, &configured, &upkeep, &catalog, &versions);
+        let settings = Settings::new(&name, &configured, &upkeep, &catalog, &versions, &registrar);
         let numbers = Numbers::new(&catalog, &fleet);
         let room = Room::new(&catalog, &links, &targets, &fleet, &upkeep);
 

@@ -12,6 +12,7 @@ use crate::attachments::last_writes::LastWrites;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Disk, Host};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
+use crate::intent::Intent;
 use crate::members::{Fleet, Links, Registrar, Roster, Versions};
 use crate::part::part;
 
@@ -47,13 +48,21 @@ impl Hosts {
         Ok(self.show(host))
     }
 
-    pub async fn change(&self, name: &str, change: api::HostChange) -> Result<api::Host> {
+    pub async fn change(
+        &self,
+        name: &str,
+        change: api::HostChange,
+        intent: &Intent,
+    ) -> Result<api::Host> {
         check_name(name)?;
         if self.versions.in_force() < Version::SHARED_SETTINGS {
             return Err(Failure::Unfinalised("marking a host"));
         }
         let mut transaction = self.catalog.transaction();
         let mut host: Host = known(transaction.get(name).await?, "host", name)?;
+        if host.is_under_maintenance.0 != change.maintenance {
+            intent.check_cluster(&mut transaction).await?;
+        }
         host.is_under_maintenance.0 = change.maintenance;
         transaction.put(&host);
         self.registrar.commit(transaction).await?;

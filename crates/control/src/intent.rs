@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use baton_api::Meant;
 use baton_proto::Since;
+use parking_lot::Mutex;
 
 use crate::catalog::Transaction;
 use crate::catalog::rows::{Deed, RosterVersion, Volume};
@@ -51,12 +52,14 @@ pub struct Intent {
     is_forced: bool,
     fixed: OnceLock<Meant>,
     has_acted: OnceLock<()>,
+    /// The cluster's revision after the call's own latest commit.
+    drawn: Mutex<Option<u64>>,
 }
 
 impl Intent {
     pub fn new(named: Meant, caller: Caller) -> Self {
-        let (fixed, has_acted) = Default::default();
-        Self { named, caller, has_user_agent: false, is_forced: false, fixed, has_acted }
+        let (fixed, has_acted, drawn) = Default::default();
+        Self { named, caller, has_user_agent: false, is_forced: false, fixed, has_acted, drawn }
     }
 
     #[must_use]
@@ -108,12 +111,18 @@ impl Intent {
     /// Passes unless the call names another [revision](cluster_revision) of the cluster than the one
     /// on which the transaction now depends.
     pub async fn check_cluster(&self, transaction: &mut Transaction) -> Result<()> {
-        if let Some(named) = self.named.revision
-            && named != cluster_revision(transaction.get("").await?)
+        let meant = self.named.revision.map(|named| self.drawn.lock().unwrap_or(named));
+        if let Some(meant) = meant
+            && meant != cluster_revision(transaction.get("").await?)
         {
             return Err(Failure::ClusterChanged);
         }
         self.caller.check()
+    }
+
+    /// For a call with several commits: each of the later ones is checked against what the last has left.
+    pub fn note_cluster(&self, version: Option<RosterVersion>) {
+        *self.drawn.lock() = Some(cluster_revision(version));
     }
 
     /// Fixes the volume for a call that can [check](Self::check_volume) it only after long work.

@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::Upkeep;
 use crate::catalog::Catalog;
 use crate::failure::{Failure, Result};
-use crate::members::Versions;
+use crate::intent::Intent;
+use crate::members::{Registrar, Versions};
 use crate::part::part;
 
 /// How soon a controller hears of another's change.
@@ -60,6 +61,7 @@ part! {
         in_force: SharedUpkeep,
         catalog: Catalog,
         versions: Arc<Versions>,
+        registrar: Arc<Registrar>,
     }
 }
 
@@ -75,13 +77,21 @@ impl Settings {
 
     pub async fn get(&self) -> Result<UpkeepSettings> {
         match self.versions.in_force() >= Version::SHARED_SETTINGS {
-            true => self.change(UpkeepSettings::default()).await,
+            true => self.update(UpkeepSettings::default(), None).await,
             false => Ok(show(&self.configured)),
         }
     }
 
+    pub async fn change(&self, change: UpkeepSettings, intent: &Intent) -> Result<UpkeepSettings> {
+        self.update(change, Some(intent)).await
+    }
+
     /// It first takes in what is new in this controller's config.
-    pub async fn change(&self, change: UpkeepSettings) -> Result<UpkeepSettings> {
+    async fn update(
+        &self,
+        change: UpkeepSettings,
+        intent: Option<&Intent>,
+    ) -> Result<UpkeepSettings> {
         if self.versions.in_force() < Version::SHARED_SETTINGS {
             return Err(Failure::Unfinalised("a setting for all controllers"));
         } else if change.rebuilds_per_shard == Some(0) {
@@ -95,9 +105,13 @@ impl Settings {
         row.configs.retain(|_, it| *it != Upkeep::default());
         apply(&mut row.upkeep, news(&said, &self.configured));
         apply(&mut row.upkeep, change);
-        if row != old {
+        if let Some(intent) = intent.filter(|_| row.upkeep != old.upkeep) {
+            intent.check_cluster(&mut transaction).await?;
+        }
+        // Even a call that changes nothing draws a revision, so that an earlier one can't undo it.
+        if row != old || intent.is_some() {
             transaction.put(&row);
-            transaction.commit().await?;
+            self.registrar.commit(transaction).await?;
             tracing::info!(upkeep = ?row.upkeep, "changed the settings of all controllers");
         }
         *self.in_force.0.lock() = row.upkeep.clone();

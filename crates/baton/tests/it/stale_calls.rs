@@ -444,6 +444,54 @@ fn a_late_schedule_spares_a_later_one_and_does_not_undo_a_deletion() {
 
 /// L909.
 #[test]
+fn a_late_drain_or_setting_does_not_undo_a_later_one() {
+    let shape = baton_local::Shape { nodes: 4, drives_per_node: 2, ..Default::default() };
+    let cluster = TestCluster::with(shape);
+    let api = &cluster.api;
+    let rack = api.get("nodes/n1").body["rack"].as_str().unwrap().to_owned();
+    let drive = cluster.process("n1").entry().drives[1].display().to_string();
+    let (window, path) = (json!({ "window_s": 60 }), json!({ "path": drive }));
+    let drives = |verb: &str| format!("node drive {verb} n1 {drive}");
+    for (late, body, later) in [
+        ("node drain n1".into(), Value::Null, "node undrain n1".into()),
+        (format!("rack undrain {rack}"), Value::Null, format!("rack drain {rack}")),
+        (format!("rack drain {rack}"), window, format!("rack undrain {rack}")),
+        (drives("drain"), path.clone(), drives("undrain")),
+        (drives("undrain"), path, drives("drain")),
+    ] {
+        let call = last_call_by(&cluster, &late, "if_revision");
+        cluster.baton(&later).ok();
+        assert_changed(api.post(&call, body));
+    }
+    for (late, body, later) in [
+        ("upkeep --grace 1", json!({ "grace_s": 1 }), "upkeep --grace 900"),
+        ("host maintenance h1 on", json!({ "maintenance": true }), "host maintenance h1 off"),
+    ] {
+        let call = last_call_by(&cluster, late, "PATCH");
+        api.call("PATCH", &call, body.clone()).ok::<Value>();
+        cluster.baton(later).ok();
+        assert_changed(api.call("PATCH", &call, body));
+    }
+}
+
+#[test]
+fn a_late_schedule_with_no_guard_spares_a_later_one() {
+    baton_known_bug::known_bug!("L909" fails with "the late call has put its rule back");
+    let cluster = TestCluster::start();
+    let set = |keep: u32| {
+        cluster
+            .baton(&format!("backup schedule --all --every 1h --keep-last {keep} --repository /b"))
+            .ok();
+        cluster.api.get("backup-schedules").body["items"][0].take()
+    };
+    let (late, later) = (set(1), set(100));
+    cluster.api.post("backup-schedules", late);
+    let kept = cluster.api.get("backup-schedules").body["items"][0].take();
+    assert_eq!(kept, later, "the late call has put its rule back");
+}
+
+/// L909.
+#[test]
 fn a_late_call_on_a_member_or_a_drive_is_refused_once_the_cluster_has_changed() {
     let shape = baton_local::Shape { nodes: 4, drives_per_node: 2, ..Default::default() };
     let cluster = TestCluster::with(shape);

@@ -7,7 +7,6 @@ use axum::http::StatusCode;
 use axum::{Extension, Json, Router};
 use baton_api::*;
 use baton_proto::Version;
-use baton_proto::admin::DriveCommand;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
@@ -550,14 +549,16 @@ async fn abort_migration(
 }
 
 /// Marks a host as under maintenance, or ends that.
-#[utoipa::path(patch, path = "/v1/hosts/{name}", params(("name" = String, Path)),
+#[utoipa::path(patch, path = "/v1/hosts/{name}", params(("name" = String, Path), Meant),
     request_body = HostChange, responses((status = OK, body = Host)))]
 async fn change_host(
     State(control): Control,
+    intent: Intent,
     Names([name]): Names<1>,
     Body(change): Body<HostChange>,
 ) -> Result<Json<Host>> {
-    repeat(|| control.hosts.change(&name, change)).await.map(Json)
+    let intent = intent.taking(OF_CLUSTER)?;
+    repeat(|| control.hosts.change(&name, change, &intent)).await.map(Json)
 }
 
 /// Gives the pace of repair and balancing, which all controllers share.
@@ -567,13 +568,15 @@ async fn upkeep(State(control): Control) -> Result<Json<UpkeepSettings>> {
 }
 
 /// Changes those of its settings that are given.
-#[utoipa::path(patch, path = "/v1/upkeep", request_body = UpkeepSettings,
+#[utoipa::path(patch, path = "/v1/upkeep", params(Meant), request_body = UpkeepSettings,
     responses((status = OK, body = UpkeepSettings)))]
 async fn change_upkeep(
     State(control): Control,
+    intent: Intent,
     Body(change): Body<UpkeepSettings>,
 ) -> Result<Json<UpkeepSettings>> {
-    repeat(|| control.settings.change(change)).await.map(Json)
+    let intent = intent.taking(OF_CLUSTER)?;
+    repeat(|| control.settings.change(change, &intent)).await.map(Json)
 }
 
 /// Lists the storage nodes.
@@ -591,17 +594,19 @@ async fn node(State(control): Control, Names([name]): Names<1>) -> Result<Json<N
 }
 
 /// Starts to move a node's targets away, unless a volume would lose its majority with it.
-#[utoipa::path(post, path = "/v1/nodes/{name}/drain", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/nodes/{name}/drain", params(("name" = String, Path), Meant),
     request_body = Option<DrainOptions>, responses((status = OK, body = Node)))]
 async fn drain_node(
     State(control): Control,
+    intent: Intent,
     Names([name]): Names<1>,
     Options(options): Options<DrainOptions>,
 ) -> Result<Json<Node>> {
+    let intent = intent.taking(OF_CLUSTER)?;
     if options.if_draining {
         return repeat(|| control.node_modes.check_drain(&name)).await.map(Json);
     }
-    repeat(|| control.node_modes.drain(&name, options.window_s)).await.map(Json)
+    repeat(|| control.node_modes.drain(&name, options.window_s, &intent)).await.map(Json)
 }
 
 /// Ends a drain or a removal. What has moved stays where it is.
@@ -628,39 +633,53 @@ async fn can_stop(
 }
 
 /// Drains a rack's nodes in turn, unless a volume would lose its majority. A refusal leaves the earlier ones drained.
-#[utoipa::path(post, path = "/v1/racks/{name}/drain", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/racks/{name}/drain", params(("name" = String, Path), Meant),
     request_body = Option<RackDrain>, responses((status = OK, body = Rack)))]
 async fn drain_rack(
     State(control): Control,
+    intent: Intent,
     Names([name]): Names<1>,
     Options(drain): Options<RackDrain>,
 ) -> Result<Json<Rack>> {
-    repeat(|| control.domain_drains.drain(Domain::Rack, &name, drain)).await.map(Json)
+    let intent = intent.taking(OF_CLUSTER)?;
+    repeat(|| control.domain_drains.drain(Domain::Rack, &name, drain, &intent)).await.map(Json)
 }
 
 /// Ends the drains of a rack's nodes, and their window.
-#[utoipa::path(post, path = "/v1/racks/{name}/undrain", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/racks/{name}/undrain", params(("name" = String, Path), Meant),
     responses((status = OK, body = Rack)))]
-async fn undrain_rack(State(control): Control, Names([name]): Names<1>) -> Result<Json<Rack>> {
-    repeat(|| control.domain_drains.undrain(Domain::Rack, &name)).await.map(Json)
+async fn undrain_rack(
+    State(control): Control,
+    intent: Intent,
+    Names([name]): Names<1>,
+) -> Result<Json<Rack>> {
+    let intent = intent.taking(OF_CLUSTER)?;
+    repeat(|| control.domain_drains.undrain(Domain::Rack, &name, &intent)).await.map(Json)
 }
 
 /// Drains a zone's nodes, as a rack's are.
-#[utoipa::path(post, path = "/v1/zones/{name}/drain", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/zones/{name}/drain", params(("name" = String, Path), Meant),
     request_body = Option<RackDrain>, responses((status = OK, body = Rack)))]
 async fn drain_zone(
     State(control): Control,
+    intent: Intent,
     Names([name]): Names<1>,
     Options(drain): Options<RackDrain>,
 ) -> Result<Json<Rack>> {
-    repeat(|| control.domain_drains.drain(Domain::Zone, &name, drain)).await.map(Json)
+    let intent = intent.taking(OF_CLUSTER)?;
+    repeat(|| control.domain_drains.drain(Domain::Zone, &name, drain, &intent)).await.map(Json)
 }
 
 /// Ends the drains of a zone's nodes, and their window.
-#[utoipa::path(post, path = "/v1/zones/{name}/undrain", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/zones/{name}/undrain", params(("name" = String, Path), Meant),
     responses((status = OK, body = Rack)))]
-async fn undrain_zone(State(control): Control, Names([name]): Names<1>) -> Result<Json<Rack>> {
-    repeat(|| control.domain_drains.undrain(Domain::Zone, &name)).await.map(Json)
+async fn undrain_zone(
+    State(control): Control,
+    intent: Intent,
+    Names([name]): Names<1>,
+) -> Result<Json<Rack>> {
+    let intent = intent.taking(OF_CLUSTER)?;
+    repeat(|| control.domain_drains.undrain(Domain::Zone, &name, &intent)).await.map(Json)
 }
 
 /// Asks the targets of a node's volumes whether its replicas are current.
@@ -732,25 +751,33 @@ async fn add_drive(
 }
 
 /// Starts to move what a drive holds to the node's other drives, if they have room.
-#[utoipa::path(post, path = "/v1/nodes/{name}/drives/drain", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/nodes/{name}/drives/drain", params(("name" = String, Path), Meant),
     request_body = DrivePath, responses((status = OK, body = Page<Drive>)))]
 async fn drain_drive(
     State(control): Control,
+    intent: Intent,
     Names([name]): Names<1>,
     Body(drive): Body<DrivePath>,
 ) -> Result<Json<Page<Drive>>> {
-    repeat(|| control.drives.change(&name, &drive.path, DriveCommand::Drain)).await.map(Json)
+    let intent = intent.taking(OF_CLUSTER)?;
+    repeat(|| control.drive_additions.set_draining(&name, &drive.path, true, &intent))
+        .await
+        .map(Json)
 }
 
 /// Ends a drive's drain. What has moved stays where it is.
-#[utoipa::path(post, path = "/v1/nodes/{name}/drives/undrain", params(("name" = String, Path)),
+#[utoipa::path(post, path = "/v1/nodes/{name}/drives/undrain", params(("name" = String, Path), Meant),
     request_body = DrivePath, responses((status = OK, body = Page<Drive>)))]
 async fn undrain_drive(
     State(control): Control,
+    intent: Intent,
     Names([name]): Names<1>,
     Body(drive): Body<DrivePath>,
 ) -> Result<Json<Page<Drive>>> {
-    repeat(|| control.drives.change(&name, &drive.path, DriveCommand::Undrain)).await.map(Json)
+    let intent = intent.taking(OF_CLUSTER)?;
+    repeat(|| control.drive_additions.set_draining(&name, &drive.path, false, &intent))
+        .await
+        .map(Json)
 }
 
 /// Gives the write-off that a node waits for, or null. It needs no catalog.
@@ -842,7 +869,7 @@ async fn revocations(
     repeat(|| control.certificates.revocations(&paging)).await.map(Json)
 }
 
-/// Gives the cluster's revision, which guards a call on a member, a drive or a schedule.
+/// Gives the cluster's revision, which guards a call on a member, a drive, a schedule or the settings.
 #[utoipa::path(get, path = "/v1/revision", responses((status = OK, body = Revision)))]
 async fn revision(State(control): Control) -> Result<Json<Revision>> {
     repeat(|| control.certificates.revision()).await.map(Json)

@@ -58,7 +58,28 @@ impl DriveAdditions {
         self.revise().await.map(|()| drives)
     }
 
-    /// The path may stand for another drive now, which no earlier call has meant.
+    pub async fn set_draining(
+        &self,
+        name: &str,
+        path: &str,
+        drains: bool,
+        intent: &Intent,
+    ) -> Result<Page<api::Drive>> {
+        if let Err(changed) = intent.check_cluster(&mut self.catalog.transaction()).await {
+            let drives = self.drives.list(name).await?;
+            let is_so = |it: &api::Drive| {
+                let is_draining =
+                    matches!(it.state, api::DriveState::Draining | api::DriveState::Drained);
+                Path::new(&it.path) == Path::new(path) && is_draining == drains
+            };
+            return if drives.items.iter().any(is_so) { Ok(drives) } else { Err(changed) };
+        }
+        let command = if drains { DriveCommand::Drain } else { DriveCommand::Undrain };
+        let drives = self.drives.change(name, path, command).await?;
+        self.revise().await.map(|()| drives)
+    }
+
+    /// The drive is no longer as any earlier call has meant it.
     async fn revise(&self) -> Result<()> {
         self.registrar.commit(self.catalog.transaction()).await.map(drop)
     }

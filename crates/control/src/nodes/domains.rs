@@ -10,9 +10,10 @@ use baton_api::{CanStop, Domain, NodeMode, Rack, RackDrain, StoppedWith};
 use baton_proto::{NodeId, Since};
 use parking_lot::Mutex;
 
-use crate::catalog::Catalog;
 use crate::catalog::rows::{Node, RosterVersion};
+use crate::catalog::{Catalog, Transaction};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
+use crate::intent::Intent;
 use crate::members::{Fleet, Registrar};
 use crate::nodes::modes::{NodeModes, RESUMED_WITHIN, check_window, window_end};
 use crate::nodes::views::NodeViews;
@@ -65,6 +66,7 @@ impl DomainDrains {
         kind: Domain,
         domain: &str,
         RackDrain { window_s }: RackDrain,
+        intent: &Intent,
     ) -> Result<Rack> {
         check_window(window_s)?;
         let mut nodes = self.nodes_in(kind, domain).await?;
@@ -73,8 +75,8 @@ impl DomainDrains {
             return Err(Failure::BeingRemoved(node.name.clone()));
         }
         let together = nodes.iter().map(Node::id).collect();
-        let checked = self.check_and_drain(&nodes, &together, window_s).await;
-        if !matches!(checked, Err(Failure::TimedOut)) {
+        let checked = self.check_and_drain(&nodes, &together, window_s, intent).await;
+        if !matches!(checked, Err(Failure::TimedOut | Failure::ClusterChanged)) {
             self.unfinished.lock().remove(&together);
         }
         checked?;
@@ -87,7 +89,7 @@ impl DomainDrains {
                 return Err(CONTENDED);
             } else if window_s.is_some() {
                 transaction.put(&Node { window_ends_ms: window_end(window_s), ..node });
-                self.registrar.commit(transaction).await?;
+                self.commit(transaction, intent).await?;
             }
         }
         self.show(kind, domain).await
@@ -99,6 +101,7 @@ impl DomainDrains {
         nodes: &[Node],
         together: &BTreeSet<NodeId>,
         window_s: Option<u64>,
+        intent: &Intent,
     ) -> Result<()> {
         for Node { name, .. } in nodes {
             let mut transaction = self.catalog.transaction();
@@ -119,7 +122,7 @@ impl DomainDrains {
             if node.mode == NodeMode::Active {
                 let window_ends_ms = window_end(window_s);
                 transaction.put(&Node { mode: NodeMode::Draining, window_ends_ms, ..node });
-                self.registrar.commit(transaction).await?;
+                self.commit(transaction, intent).await?;
             }
             self.with_checked(together, |checked| checked.insert(id));
         }
@@ -143,17 +146,23 @@ impl DomainDrains {
     }
 
     /// It ends no removal.
-    pub async fn undrain(&self, kind: Domain, domain: &str) -> Result<Rack> {
+    pub async fn undrain(&self, kind: Domain, domain: &str, intent: &Intent) -> Result<Rack> {
         for Node { name, .. } in self.nodes_in(kind, domain).await? {
             let mut transaction = self.catalog.transaction();
             transaction.get::<RosterVersion>("").await?;
             let node = transaction.get::<Node>(&name).await?;
             if let Some(node) = node.filter(|it| it.mode == NodeMode::Draining) {
                 transaction.put(&Node { mode: NodeMode::Active, window_ends_ms: Since(0), ..node });
-                self.registrar.commit(transaction).await?;
+                self.commit(transaction, intent).await?;
             }
         }
         self.show(kind, domain).await
+    }
+
+    async fn commit(&self, mut transaction: Transaction, intent: &Intent) -> Result<()> {
+        intent.check_cluster(&mut transaction).await?;
+        intent.note_cluster(self.registrar.commit(transaction).await?.version);
+        Ok(())
     }
 
     async fn show(&self, kind: Domain, domain: &str) -> Result<Rack> {

@@ -122,13 +122,18 @@ impl NodeModes {
     }
 
     /// On a node that is drained already, a window replaces the one that it has.
-    pub async fn drain(&self, name: &str, window_s: Option<u64>) -> Result<api::Node> {
+    pub async fn drain(
+        &self,
+        name: &str,
+        window_s: Option<u64>,
+        intent: &Intent,
+    ) -> Result<api::Node> {
         check_window(window_s)?;
-        self.set_for(name, NodeMode::Draining, window_s, None).await
+        self.set_for(name, NodeMode::Draining, window_s, intent).await
     }
 
     pub async fn set(&self, name: &str, mode: NodeMode, intent: &Intent) -> Result<api::Node> {
-        self.set_for(name, mode, None, Some(intent)).await
+        self.set_for(name, mode, None, intent).await
     }
 
     async fn set_for(
@@ -136,15 +141,15 @@ impl NodeModes {
         name: &str,
         mode: NodeMode,
         window_s: Option<u64>,
-        intent: Option<&Intent>,
+        intent: &Intent,
     ) -> Result<api::Node> {
         let mut transaction = self.catalog.transaction();
         // Two nodes that may each go, but not both, must not be let go at once.
         transaction.get::<RosterVersion>("").await?;
         let mut node: Node = known(transaction.get(name).await?, "node", name)?;
         let roster = self.registrar.refresh().await?;
-        let is_repeat = node.mode == mode || node.mode == NodeMode::Removed;
-        if let Some(intent) = intent.filter(|_| !is_repeat) {
+        let is_repeat = (node.mode == mode && window_s.is_none()) || node.mode == NodeMode::Removed;
+        if !is_repeat {
             intent.check_cluster(&mut transaction).await?;
         }
         match (node.mode, mode) {
