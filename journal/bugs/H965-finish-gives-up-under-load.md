@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. A trial cured its case, and is not in yet.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,19 @@ With one node dead, and writes that took about 3 s, `finish` got 503 however oft
 
 A controller waits 2.5 s for each record, and a repeat commits its first record anew (`control/src/members/targets.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+There was a third cause: a request was given up after a second, and its answer then dropped. So no commit that took longer was ever heard of. The answers of earlier copies now count.
 
-A repeat joins the first try. Or the record need not wait so long: with [a short queue in the store](../urgent-messages.md#the-store), the case passed at the first call.
+While a commit has no answer, the controller asks for the volume's committed state ten times a second. Once the record would change nothing there, that state gives its outcome. So a repeat passes through the steps that are done, on any controller.
+A commit is waited for up to 5 s while its target answers, and 2.5 s as before if there is none. A label with a version counts as taken if the log has that very label.
 
-## Test
+Sharing the first try's answer was not built. That answer may be from before the repeat began, and another controller may have undone the record since.
 
-The case [`finish_gives_up_under_load`](../../crates/baton/tests/cases/finish_gives_up_under_load.py) is expected to fail.
+## What it cost
+
+One description every 100 ms for each commit that takes longer than that. A `finish` is still up to three commits in a row.
+
+## Tests
+
+`a_repeated_finish_goes_on_from_the_records_of_its_earlier_tries`, and the case [`finish_gives_up_under_load`](../../crates/baton/tests/cases/finish_gives_up_under_load.py).

@@ -44,6 +44,8 @@ pub struct Members {
     pub stray_devices: Vec<(Generation, String)>,
     /// The next record that this picks gets no answer, and waits in `delayed`.
     pub delay_next: Option<fn(&Record) -> bool>,
+    /// So does every record, while this is set.
+    pub delays_all: bool,
     pub delayed: Vec<(VolumeId, Record)>,
     /// All that hosts have been told, in order.
     pub commands: Vec<Command>,
@@ -166,7 +168,9 @@ impl Members {
     fn serve(&mut self, volume: VolumeId, op: Op) -> Option<Answer> {
         match op {
             _ if self.silent_volumes.contains(&volume) => None,
-            Op::Commit(record) if self.delay_next.take_if(|picks| picks(&record)).is_some() => {
+            Op::Commit(record)
+                if self.delays_all || self.delay_next.take_if(|picks| picks(&record)).is_some() =>
+            {
                 self.delayed.push((volume, record));
                 None
             }

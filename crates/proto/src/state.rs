@@ -237,6 +237,15 @@ impl State {
         outcome
     }
 
+    /// What committing the record now would answer, if it would change nothing. It is not a write.
+    pub fn outcome_if_idle(&self, record: &Record) -> Option<Outcome> {
+        let (mut next, stamp) =
+            (self.clone(), Stamp { index: self.applied.index + 1, ..self.applied });
+        let outcome = next.apply(&Entry { stamp, record: record.clone() });
+        next.applied = self.applied;
+        (next == *self).then_some(outcome)
+    }
+
     /// Applies a record to a remnant, outside any log. No block is ever changed or freed by that.
     /// `None` if it is not a record that a remnant takes.
     pub fn amend(&mut self, record: &Record) -> Option<Outcome> {

@@ -744,6 +744,30 @@ mod tests {
         }
     }
 
+    /// H965. No commit is answered, and each try is given up before its records are applied.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_repeated_finish_goes_on_from_the_records_of_its_earlier_tries() {
+        let rig = Rig::new().await;
+        let volumes = vec!["a".to_owned(), "b".to_owned()];
+        for volume in &volumes {
+            rig.add_volume(volume).await;
+        }
+        let (name, host) = ("vm".into(), "h1".into());
+        let vm = api::NewAttachment { name, host, volumes, ..Default::default() };
+        rig.calls.attachments.attach(&vm).await.unwrap();
+        begin(&rig).await.unwrap();
+        rig.members.lock().delays_all = true;
+        let intent = Intent::new(Meant::default(), Caller::new(|| true));
+        for _ in 0..20 {
+            let finish = rig.calls.migrations.finish("m", &intent);
+            if let Ok(finished) = tokio::time::timeout(Duration::from_millis(600), finish).await {
+                return assert_eq!(finished.unwrap().state, State::Finished);
+            }
+            rig.members.lock().deliver_delayed();
+        }
+        panic!("each try has begun anew");
+    }
+
     /// W163. A call that is contended starts again, just as a repeat does.
     #[tokio::test(flavor = "multi_thread")]
     async fn a_plug_or_an_unplug_that_took_effect_before_a_migration_is_not_refused() {

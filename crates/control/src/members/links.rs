@@ -20,7 +20,7 @@ use tokio::sync::mpsc;
 use super::switchboard::{Action, Machine, Notice, PROBE_INTERVAL, Switchboard};
 
 /// A request can be lost, in a failover or a relay, by a shard that goes on answering others.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A shard answers a command only after a flush. One whose drive hangs still answers pings.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
 /// A member that has let that pass is given less for a while, so that a call which asks it several
@@ -228,6 +228,18 @@ impl Links {
         op: Op,
         relay: bool,
     ) -> Option<Reply> {
+        let answer = self.request_patiently(shard, volume, op, relay);
+        tokio::time::timeout(REQUEST_TIMEOUT, answer).await.ok()?
+    }
+
+    /// The same, but it waits for ever for one that is lost.
+    pub async fn request_patiently(
+        &self,
+        shard: ShardId,
+        volume: VolumeId,
+        op: Op,
+        relay: bool,
+    ) -> Option<Reply> {
         let member = Party::Shard(shard);
         let request = |tag| {
             ControlMessage::Request(Request {
@@ -239,8 +251,7 @@ impl Links {
                 op,
             })
         };
-        let answer = self.while_responsive(member, self.call(member, request));
-        match tokio::time::timeout(REQUEST_TIMEOUT, answer).await.ok()??? {
+        match self.while_responsive(member, self.call(member, request)).await?? {
             ControlMessage::Reply(reply) if reply.volume == volume => Some(reply),
             _ => None,
         }

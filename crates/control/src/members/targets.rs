@@ -6,18 +6,24 @@ use std::time::Duration;
 
 use baton_proto::{Answer, Description, Epoch, Extents, Label, Op, Outcome, Party, Record, Reply};
 use baton_proto::{Refusal, ShardId, SnapshotId, State, VolumeId};
-use futures_util::TryFutureExt;
 use futures_util::future::{join_all, try_join_all};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 
 use super::Links;
+use super::links::REQUEST_TIMEOUT;
 use crate::catalog::rows::Volume;
 use crate::failure::{CONTENDED, Failure, Result};
 
 /// Long enough to ride out any failover.
 const PATIENCE: Duration = Duration::from_millis(2500);
+/// For a commit whose target answers meanwhile. It ends within the time of a call.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(5);
+/// How often a commit that has had no answer looks for its effect.
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 const PAUSE_MIN: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(64);
 
@@ -42,10 +48,33 @@ impl Targets {
         Self { links, known: Mutex::default(), locating: Mutex::default() }
     }
 
+    /// Any copy of the record will do. So a call that is repeated waits for no commit twice, however slow.
     pub async fn commit(&self, volume: &Volume, record: Record) -> Result<Outcome> {
-        match self.ask(volume, Op::Commit(record)).await?.1.answer {
-            Answer::Committed { outcome, .. } => Ok(outcome),
-            _ => Err(Failure::NoTarget(volume.name.clone())),
+        let no_target = || Failure::NoTarget(volume.name.clone());
+        tokio::select! {
+            biased;
+            asked = self.keep_asking(volume, Op::Commit(record.clone())) => match asked?.1.answer {
+                Answer::Committed { outcome, .. } => Ok(outcome),
+                _ => Err(no_target()),
+            },
+            outcome = self.await_effect(volume, &record) => outcome,
+            () = sleep(COMMIT_PATIENCE) => Err(no_target()),
+        }
+    }
+
+    /// Ends once the committed state shows that the record has nothing left to do, or there is no target.
+    /// An earlier call's answer could be out of date by now, but a description can't.
+    async fn await_effect(&self, volume: &Volume, record: &Record) -> Result<Outcome> {
+        use Outcome::{Applied, Fenced, Key, Locked, Repeated, TooLate};
+        loop {
+            sleep(LOOK_INTERVAL).await;
+            let state = self.describe(volume).await?.description.state;
+            // Any other refusal may be over by the time that this call's own copy is applied.
+            if let Some(outcome @ (Applied | Repeated | Key(_) | Fenced | Locked | TooLate)) =
+                state.outcome_if_idle(record)
+            {
+                return Ok(outcome);
+            }
         }
     }
 
@@ -55,10 +84,13 @@ impl Targets {
 
     /// For a label that has a version. The call starts again if another has taken that.
     pub async fn relabel(&self, volume: &Volume, label: Label) -> Result<()> {
-        match self.commit(volume, Record::Label(Box::new(label))).await? {
-            Outcome::Applied => Ok(()),
-            _ => Err(CONTENDED),
+        if self.commit(volume, Record::Label(Box::new(label.clone()))).await? == Outcome::Applied {
+            return Ok(());
         }
+        // An earlier try of the same call may have taken it.
+        let labels = self.describe(volume).await?.description.state.labels;
+        let logged = [Label::Volume(labels.volume), Label::Connections(labels.connections)];
+        if logged.contains(&label) { Ok(()) } else { Err(CONTENDED) }
     }
 
     pub async fn commit_on_each(&self, volumes: &[Volume], record: Record) -> Result<Vec<Outcome>> {
@@ -215,12 +247,16 @@ impl Targets {
 
     /// The target's final answer, and who that target is.
     async fn ask(&self, volume: &Volume, op: Op) -> Result<(ShardId, Reply)> {
+        self.patiently(volume, self.keep_asking(volume, op)).await
+    }
+
+    /// The same, with no limit.
+    async fn keep_asking(&self, volume: &Volume, op: Op) -> Result<(ShardId, Reply)> {
         if volume.is_unplaced() {
             return Err(volume.unfounded());
         }
         let asked = self.follow_routes(volume.id, self.shards_to_ask(volume), op);
-        let refused = |why| Failure::Refused(volume.name.clone(), why);
-        self.patiently(volume, asked.map_err(refused)).await
+        asked.await.map_err(|why| Failure::Refused(volume.name.clone(), why))
     }
 
     /// There must be at least one shard to begin with.
@@ -232,15 +268,19 @@ impl Targets {
     ) -> Result<(ShardId, Reply), Refusal> {
         let mut target = shards.first().copied();
         let mut pause = Duration::ZERO;
+        // One that is sent again may only be slow, so its answer still counts.
+        let mut unanswered = FuturesUnordered::new();
         loop {
             // Any replica can say where the target is, or relay to one that we can't reach.
             shards.rotate_left(1);
             let to = target.iter().chain(&shards).copied().find(|&s| self.is_responsive(s));
             let relay = target.is_some() && to != target;
             target = None;
-            if let Some(to) = to
-                && let Some(reply) = self.links.request(to, volume, op.clone(), relay).await
-            {
+            let send = |to| {
+                self.links.request_patiently(to, volume, op.clone(), relay).map(move |it| (to, it))
+            };
+            unanswered.extend(to.map(send));
+            if let Ok(Some((to, Some(reply)))) = timeout(REQUEST_TIMEOUT, unanswered.next()).await {
                 target = reply.target;
                 match reply.answer {
                     Answer::Route { shards: members } => {
