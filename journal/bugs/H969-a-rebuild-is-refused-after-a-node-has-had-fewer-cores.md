@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,15 @@ A node's `cores` was lowered. Its next restart was a power cut that also lost th
 
 The survey goes by the roster, and so waits for a shard that the node has dropped (`control/src/recovery/survey.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+A node that has a silent shard is asked how many it runs, by a command that every release knows. A shard beyond that number holds nothing, since a node drops one only once it is empty.
+Its members do not count as given up, so no volume is ended on that word.
 
-Go by the shards that the node has now.
+## What it cost
 
-## Test
+One more question to such a node.
 
-The case [`rebuild_refused_after_fewer_cores`](../../crates/baton/tests/cases/rebuild_refused_after_fewer_cores.sh) is expected to fail.
+## Tests
+
+`a_rebuild_waits_for_a_silent_shard_only_if_its_node_still_has_it`, and the case [`rebuild_refused_after_fewer_cores`](../../crates/baton/tests/cases/rebuild_refused_after_fewer_cores.sh).

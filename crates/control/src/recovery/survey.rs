@@ -63,6 +63,10 @@ impl Surveyed {
         shards.retain(|shard| !absent.contains(&shard.node));
         in_turn(shards.into_iter().map(|shard| ask_shard(links, shard, &survey)).collect()).await;
         let waiting = write_offs.all().iter().map(|wanted| wanted.from.node).collect();
+        let silent = &survey.lock().attendance().silent() - &waiting;
+        let reached = links.nodes().into_iter().filter(|(node, _)| silent.contains(node));
+        in_turn(reached.map(|(node, by)| ask_shard_count(links, node, by, &survey)).collect())
+            .await;
         let mut obstacle = absence.or(survey.lock().attendance().obstacle(&waiting));
         if !options.expel.is_empty() && !options.accept_data_loss {
             obstacle = obstacle.or(survey.lock().attendance().obstacle_to_expelling());
@@ -208,6 +212,14 @@ async fn ask_shard(links: &Links, shard: ShardId, survey: &Mutex<Survey>) -> Opt
     loop {
         let answer = ask(links, Party::Shard(shard), question).await?;
         question = survey.lock().hear(shard, answer)?;
+    }
+}
+
+async fn ask_shard_count(links: &Links, node: NodeId, by: Party, survey: &Mutex<Survey>) {
+    if let Some(Done::Recollection(it)) = ask(links, by, Command::Recollect).await
+        && let Some(own) = it.nodes.iter().find(|it| it.node == node)
+    {
+        survey.lock().add_shard_count(node, own.site.shards);
     }
 }
 

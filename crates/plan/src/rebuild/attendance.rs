@@ -89,6 +89,12 @@ impl Attendance {
         self.disks.insert(shard, disk);
     }
 
+    /// The node runs only so many shards. It has dropped the rest, which it does only once they are empty.
+    pub(super) fn note_shard_count(&mut self, node: NodeId, count: u16) {
+        let dropped = self.expected.keys().filter(|it| it.node == node && it.index >= count);
+        self.finished.extend(dropped);
+    }
+
     pub(super) fn note_finished(&mut self, shard: ShardId) {
         self.finished.insert(shard);
     }

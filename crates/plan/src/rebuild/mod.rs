@@ -91,6 +91,11 @@ impl Survey {
         &self.attendance
     }
 
+    /// By the node's own word. The roster has yet to hear of a shard that its latest start has dropped.
+    pub fn add_shard_count(&mut self, node: NodeId, count: u16) {
+        self.attendance.note_shard_count(node, count);
+    }
+
     /// Takes in a shard's answer, and returns what to ask it next.
     pub fn hear(&mut self, shard: ShardId, answer: Done) -> Option<Command> {
         match answer {

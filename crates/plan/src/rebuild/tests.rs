@@ -286,6 +286,19 @@ fn a_rebuild_needs_every_node_and_excuses_one_unreadable_node_only_if_all_other_
     assert_eq!(obstacle(&[(3, 3)], &[1, 2], &[]), unreadable(&[1, 2]));
 }
 
+/// H969.
+#[test]
+fn a_rebuild_waits_for_a_silent_shard_only_if_its_node_still_has_it() {
+    let shards = [shard(1), ShardId { index: 1, ..shard(1) }];
+    let mut survey =
+        Survey::new(Attendance::new(shards.map(|it| (it, DiskId(1))).into(), nodes(&[])));
+    answer(&mut survey, 1, 1, &[]);
+    for (count, obstacle) in [(2, Some(Obstacle::Absent(nodes(&[1])))), (1, None)] {
+        survey.add_shard_count(shard(1).node, count);
+        assert_eq!(survey.attendance().obstacle(&nodes(&[])), obstacle);
+    }
+}
+
 #[test]
 fn a_volume_with_no_target_is_as_the_longest_log_of_a_quorum_has_it() {
     let mut survey = expecting(&[1, 2], &[]);
