@@ -49,6 +49,8 @@ struct Reread {
     /// The last row that was begun.
     last: Option<RowId>,
     reading: Permit,
+    /// Otherwise it is only for new clones, which may keep a base's rereads going for ever.
+    is_asked_for: bool,
     /// For a base: the clones that this pass is for, and those that came too late for it.
     heirs: BTreeSet<VolumeId>,
     late_heirs: BTreeSet<VolumeId>,
@@ -62,15 +64,16 @@ impl Scrub {
 
     /// One that is under way just goes on.
     pub fn begin_reread(&mut self, volume: VolumeId) {
-        self.rereads.entry(volume).or_default();
+        self.rereads.entry(volume).or_default().is_asked_for = true;
     }
 
     pub fn end_reread(&mut self, volume: VolumeId) {
         self.rereads.remove(&volume);
     }
 
+    /// Whether the pass that [`begin_reread`](Self::begin_reread) has asked for has yet to end.
     pub fn is_rereading(&self, volume: VolumeId) -> bool {
-        self.rereads.contains_key(&volume)
+        self.rereads.get(&volume).is_some_and(|it| it.is_asked_for)
     }
 
     /// Whether a whole reread of the base has begun and ended since the first call for this heir.

@@ -76,7 +76,7 @@ cases! {
     #[ignore = "needs Kubernetes"] killed_plug_in_spoils_claim { known_bug!("H967" fails with "can't be mounted any more"); }
     #[ignore = "it waits for set times"] rebuild_blocks_a_promotion {}
     #[ignore = "slow"] rebuild_refused_after_fewer_cores {}
-    #[ignore = "slow"] clones_hold_up_a_write_off { known_bug!("H970" fails with "the node stayed down"); }
+    #[ignore = "slow"] clones_hold_up_a_write_off {}
     #[ignore = "it waits for set times"] rollback_fails_an_import {}
     #[ignore = "a guest"] resume_fails_after_an_outage { known_bug!("H972" fails with "host resume failed"); }
     #[ignore = "a guest"] vhost_memory_slots { known_bug!("H973" fails with "could be plugged in"); }

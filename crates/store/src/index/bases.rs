@@ -43,6 +43,10 @@ impl Bases {
         self.heirs.get(&base).into_iter().flatten().copied()
     }
 
+    pub fn heir_count(&self, base: VolumeId) -> usize {
+        self.heirs.get(&base).map_or(0, BTreeSet::len)
+    }
+
     pub(super) fn unused_id(&self) -> VolumeId {
         VolumeId(self.heirs.last_key_value().map_or(IDS.start, |(last, _)| last.0 + 1))
     }

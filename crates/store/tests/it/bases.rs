@@ -84,6 +84,20 @@ fn a_clone_that_joins_during_a_reread_of_its_base_waits_for_another() {
     assert!(rig.store.stats().scrubbed_blocks >= before + 2 * 32);
 }
 
+/// H970.
+#[test]
+fn a_clones_reread_ends_though_later_clones_have_its_base_read_again() {
+    let mut rig = Rig::tiny();
+    add_clone(&mut rig, VOLUME);
+    fill(&mut rig, VOLUME);
+    rig.rest(8);
+    rig.store.set_rereading(VOLUME, true);
+    rig.wait_until("the reading", |store| !store.is_rereading(VOLUME));
+    add_clone(&mut rig, VolumeId(2));
+    assert!(!rig.store.check_base(VolumeId(2)));
+    assert!(!rig.store.is_rereading(VOLUME));
+}
+
 #[test]
 fn a_bases_unreadable_page_is_replaced_though_no_peer_has_a_block_that_nobody_needs() {
     let (rig, mut peer) = (with_needless_blocks(), with_needless_blocks());
