@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,16 @@ A clone had not copied its source when that one's three nodes died and were revo
 
 The clone still counts those nodes as sources that may return (`core/src/blocks/sources.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+An origin's shard counts as unreadable once the clone's node has known for 30 s that the roster shuts its node out. A read is refused when all three are, and no member has the block. No fill ends by that.
 
-Leave revoked nodes out, and fail a read that has no source left.
+The wait is for a clone that has missed its source's moves. It may hear that the old nodes are removed before it hears where the source is now.
 
-## Test
+## What it cost
 
-The case [`clone_waits_for_expelled_origin`](../../crates/baton/tests/cases/clone_waits_for_expelled_origin.sh) is expected to fail.
+Such a read waits for 30 s before its EIO, and again after its node has restarted.
+
+## Tests
+
+The case [`clone_waits_for_expelled_origin`](../../crates/baton/tests/cases/clone_waits_for_expelled_origin.sh).

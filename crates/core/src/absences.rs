@@ -24,8 +24,8 @@ pub struct Absences {
     next_change: Time,
     /// The members that an operator has expelled. A controller tells each run anew.
     expelled: BTreeSet<(VolumeId, ReplicaId)>,
-    /// The nodes that the roster shuts out.
-    expelled_nodes: BTreeSet<NodeId>,
+    /// The nodes that the roster shuts out, each with about when this run heard so.
+    expelled_nodes: BTreeMap<NodeId, Time>,
 }
 
 impl Absences {
@@ -37,7 +37,7 @@ impl Absences {
             counted_at: now,
             next_change: now,
             expelled: BTreeSet::new(),
-            expelled_nodes: BTreeSet::new(),
+            expelled_nodes: BTreeMap::new(),
         }
     }
 
@@ -50,11 +50,19 @@ impl Absences {
     }
 
     pub fn set_expelled_nodes(&mut self, nodes: BTreeSet<NodeId>) {
-        self.expelled_nodes = nodes;
+        let since = |node| self.expelled_nodes.get(&node).copied().unwrap_or(self.counted_at);
+        self.expelled_nodes = nodes.into_iter().map(|node| (node, since(node))).collect();
     }
 
     pub fn is_node_expelled(&self, node: NodeId) -> bool {
-        self.expelled_nodes.contains(&node)
+        self.expelled_nodes.contains_key(&node)
+    }
+
+    /// The same, for so long that a controller has had time to say where the node's volumes have moved.
+    pub fn is_node_long_expelled(&self, node: NodeId) -> bool {
+        self.expelled_nodes
+            .get(&node)
+            .is_some_and(|&since| self.counted_at - since >= AWAY_FOR_GOOD)
     }
 
     pub fn demote_after(&self) -> Duration {

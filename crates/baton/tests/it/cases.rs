@@ -80,7 +80,7 @@ cases! {
     #[ignore = "it waits for set times"] rollback_fails_an_import {}
     #[ignore = "a guest"] resume_fails_after_an_outage { known_bug!("H972" fails with "host resume failed"); }
     #[ignore = "a guest"] vhost_memory_slots { known_bug!("H973" fails with "could be plugged in"); }
-    #[ignore = "slow"] clone_waits_for_expelled_origin { known_bug!("H974" fails with "no answer in"); }
+    #[ignore = "slow"] clone_waits_for_expelled_origin {}
     #[ignore = "slow"] old_volume_is_never_rebuilt { known_bug!("H975" fails with "stays on two replicas"); }
     #[ignore = "a heavy load"] full_node_hands_targets_to_a_drained_one {}
     #[ignore = "a heavy load"] return_by_failover {}

@@ -129,10 +129,11 @@ pub fn origin(cx: &mut Context, copy: VolumeId) -> Vec<Candidate> {
         Some(peer) if shard != cx.id => peer.verdict().is_slow() || peer.latency() >= HICCUP,
         _ => cx.verdict().is_slow(),
     });
-    let candidate = |shard| Candidate {
-        source: Source::Origin(shard),
-        is_in_reach: is_in_touch(cx, shard),
-        silence: Verdict::Away,
+    let candidate = |shard| {
+        let is_in_reach = is_in_touch(cx, shard);
+        let is_gone = !is_in_reach && cx.absences.is_node_long_expelled(shard.node);
+        let silence = if is_gone { Verdict::Unreadable } else { Verdict::Away };
+        Candidate { source: Source::Origin(shard), is_in_reach, silence }
     };
     shards.map(candidate).into()
 }
