@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,14 @@ After a salvage, the remnant was discarded and its node removed. The old volume'
 
 The old volume is placed nowhere while it is away, so the removal does not move its replica (`control/src/salvage/succession.rs`). Nothing looks for replicas on a removed node afterwards (`control/src/members/roster.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+While an old volume is served, each removed node that it is placed on counts as having lost a disk. The planner already moves the replicas of such a node, and the mark goes when the last has moved. That also mends a volume that was left so by an earlier release.
 
-Repair an old volume that has returned as any other.
+## What it cost
 
-## Test
+One change of the roster, and one more afterwards.
 
-The case [`old_volume_is_never_rebuilt`](../../crates/baton/tests/cases/old_volume_is_never_rebuilt.sh) is expected to fail.
+## Tests
+
+The case [`old_volume_is_never_rebuilt`](../../crates/baton/tests/cases/old_volume_is_never_rebuilt.sh).

@@ -280,8 +280,15 @@ impl Controller {
         let successions =
             Successions::new(&catalog, &targets, &fleet, &numbers, &hosts, &copies, &standby_guard);
         let old_salvages = OldSalvages::new(&links, &targets, &fleet, &registrar);
-        let replaced =
-            Replaced::new(&catalog, &targets, &deletions, &remnants, &successions, &old_salvages);
+        let replaced = Replaced::new(
+            &catalog,
+            &targets,
+            &registrar,
+            &deletions,
+            &remnants,
+            &successions,
+            &old_salvages,
+        );
         let remnant_exports = RemnantExports::new(
             &catalog,
             &links,

@@ -81,7 +81,7 @@ cases! {
     #[ignore = "a guest"] resume_fails_after_an_outage { known_bug!("H972" fails with "host resume failed"); }
     #[ignore = "a guest"] vhost_memory_slots { known_bug!("H973" fails with "could be plugged in"); }
     #[ignore = "slow"] clone_waits_for_expelled_origin {}
-    #[ignore = "slow"] old_volume_is_never_rebuilt { known_bug!("H975" fails with "stays on two replicas"); }
+    #[ignore = "slow"] old_volume_is_never_rebuilt {}
     #[ignore = "a heavy load"] full_node_hands_targets_to_a_drained_one {}
     #[ignore = "a heavy load"] return_by_failover {}
     #[ignore = "a heavy load"] kill_on_full_links {}

@@ -7,17 +7,18 @@
 
 use std::sync::Arc;
 
+use baton_api::NodeMode;
 use baton_proto::admin::Deletion;
-use baton_proto::{Label, Record, Remnant, SnapshotId, State, VolumeId, VolumeLabel};
+use baton_proto::{Label, Record, Remnant, Since, SnapshotId, State, VolumeId, VolumeLabel};
 
 use crate::catalog::rows::{
-    Erased, Placed, Snapshot, Unfinished, Volume, VolumeName, Work, is_nameless,
+    Erased, Node, Placed, Snapshot, Unfinished, Volume, VolumeName, Work, is_nameless,
     name_before_deletion,
 };
 use crate::catalog::{Catalog, Row};
 use crate::deletions::Deletions;
 use crate::failure::{CONTENDED, Result};
-use crate::members::Targets;
+use crate::members::{Registrar, Targets};
 use crate::part::part;
 use crate::remnants::Remnants;
 use crate::repeat::repeat;
@@ -28,6 +29,7 @@ part! {
     pub struct Replaced {
         catalog: Catalog,
         targets: Arc<Targets>,
+        registrar: Arc<Registrar>,
         deletions: Arc<Deletions>,
         remnants: Arc<Remnants>,
         successions: Arc<Successions>,
@@ -121,9 +123,26 @@ impl Replaced {
             transaction.commit().await?;
         }
         if is_served {
+            self.note_lost_replicas(&volume).await?;
             let state = self.targets.describe(&volume).await?.description.state;
             for record in self.missed(id, &state).await? {
                 self.targets.commit(&volume, record).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A removal does not wait for a dormant volume, and the planner looks at a removed node only while
+    /// that counts as having lost a disk.
+    async fn note_lost_replicas(&self, volume: &Volume) -> Result<()> {
+        let is_overlooked = |node: &Node| node.mode == NodeMode::Removed && !node.has_lost_disk.0;
+        let roster = self.registrar.refresh().await?;
+        let nodes = volume.placement.shards.iter().filter_map(|it| roster.nodes.get(&it.node));
+        for Node { name, .. } in nodes.filter(|it| is_overlooked(it)) {
+            let mut transaction = self.catalog.transaction();
+            if let Some(node) = transaction.get(name).await?.filter(is_overlooked) {
+                transaction.put(&Node { has_lost_disk: Since(true), ..node });
+                self.registrar.commit(transaction).await?;
             }
         }
         Ok(())
