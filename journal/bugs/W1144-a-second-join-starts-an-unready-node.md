@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. A reinstalled node still loses its `capacity`.
+Fixed.
 
 ## Who found it
 
@@ -20,9 +20,14 @@ The doubt was only in memory, and arose only while the config was first written.
 
 The reason is kept in `/etc/baton/node.unready`, which is written before the config. It counts until the node has run, or `--drives` names the config's drives.
 
+Until then, a second `join` puts its `--drives` and `--capacity` in the config.
+
+A node's reports give each drive's room, but not whether a limit has set it. So a node that is reinstalled on the same paths gets the room that it had as its `capacity`, if a drive is now over a ninth larger than that. `join` says so.
+If the controller has not seen the drives, the node stays stopped as before.
+
 ## What it cost
 
-Nothing.
+A node that is reinstalled on larger drives, at the same paths, keeps its old size until `--capacity` or its config says otherwise.
 
 ## Tests
 

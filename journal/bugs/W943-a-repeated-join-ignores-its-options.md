@@ -2,7 +2,7 @@
 
 ## Status
 
-Partly fixed. `node check` still passes a drive that is in use, and a second `join` still ignores `--address` and `--controllers`.
+Fixed.
 
 ## Who found it
 
@@ -20,11 +20,13 @@ Those commands write before they have checked everything, and keep a config that
 
 A rack's and a zone's names are checked with the arguments. A node that joins again refuses a rack or a number of cores that differs from its config's.
 
+So does a member of any role for `--address` and `--controllers`. A drive that is in use fails the check unless this node runs and the drive's label is its own, which is read without the lock. A first `join` or `init` refuses such a drive too.
+
 ## What it cost
 
 Nothing.
 
 ## Tests
 
-The cases [`join_again_ignores_options`](../../crates/baton/tests/cases/join_again_ignores_options.sh) and [`bad_zone_name_sticks`](../../crates/baton/tests/cases/bad_zone_name_sticks.sh).
-[`check_passes_a_busy_drive`](../../crates/baton/tests/cases/check_passes_a_busy_drive.sh) is expected to fail.
+`a_repeated_join_refuses_another_address_or_other_controllers` and `a_drive_that_another_node_runs_on_passes_no_check_and_no_join`.
+The cases [`join_again_ignores_options`](../../crates/baton/tests/cases/join_again_ignores_options.sh), [`bad_zone_name_sticks`](../../crates/baton/tests/cases/bad_zone_name_sticks.sh) and [`check_passes_a_busy_drive`](../../crates/baton/tests/cases/check_passes_a_busy_drive.sh).

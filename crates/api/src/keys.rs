@@ -122,6 +122,9 @@ pub struct FormerNode {
     pub port: u16,
     /// Empty if this controller has not heard from that node since it started.
     pub drives: Vec<String>,
+    /// The most room that any of those had. Its config may have set that.
+    #[serde(default)]
+    pub drive_capacity_bytes: u64,
 }
 
 /// What all of a cluster's controllers share.

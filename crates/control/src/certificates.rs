@@ -112,10 +112,12 @@ impl Certificates {
     }
 
     fn former(&self, node: Node) -> api::FormerNode {
-        let drives = self.drives.reported(&node).into_iter().map(|it| it.path).collect();
+        let drives = self.drives.reported(&node);
+        let drive_capacity_bytes = drives.iter().map(|it| it.capacity_bytes).max().unwrap_or(0);
+        let drives = drives.into_iter().map(|it| it.path).collect();
         let (cores, port) = (node.shard_count - node.retiring, node.address.port());
         let zone = node.zone().map(str::to_owned);
-        api::FormerNode { rack: node.rack, zone, cores, port, drives }
+        api::FormerNode { rack: node.rack, zone, cores, port, drives, drive_capacity_bytes }
     }
 
     /// The first volumes that can't do without a node, unless the joining machine has its disks.

@@ -246,6 +246,11 @@ pub fn is_labelled(folder: &Path) -> bool {
     folder.join(LABEL_FILE).exists()
 }
 
+/// Whether a process has claimed the folder, and still runs.
+pub fn is_claimed(folder: &Path) -> bool {
+    File::open(folder).is_ok_and(|it| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
 /// Differs between a file and any copy of it, even one that has taken its place.
 pub fn file_id(file: &File) -> io::Result<String> {
     let metadata = file.metadata()?;

@@ -8,8 +8,8 @@ mod systemd;
 mod version;
 
 pub use folder::{
-    DataFolder, FolderError, Problem, create_folder, file_id, is_labelled, write_atomically,
-    write_secret,
+    DataFolder, FolderError, Problem, create_folder, file_id, is_claimed, is_labelled,
+    write_atomically, write_secret,
 };
 pub use monitor::{Monitor, NOT_READY, Response};
 pub use systemd::{announce_start, is_under_systemd, store_descriptor, take_stored_descriptor};

@@ -88,6 +88,18 @@ struct Changes {
     removed: Vec<PathBuf>,
 }
 
+/// Fails only if another process has the drive. An empty folder is not opened, since that would fill it.
+pub fn open_if_used(path: &Path) -> io::Result<Option<FileDevice>> {
+    let is_empty = fs::read_dir(path)
+        .is_ok_and(|mut it| it.all(|file| file.is_ok_and(|it| it.file_name() == "lost+found")));
+    match (!is_empty).then(|| FileDevice::open(path)) {
+        Some(Err(it)) if matches!(it.kind(), ErrorKind::WouldBlock | ErrorKind::ResourceBusy) => {
+            Err(io::Error::new(it.kind(), "another process is using it"))
+        }
+        opened => Ok(opened.and_then(Result::ok)),
+    }
+}
+
 impl Drives {
     /// A drive that can't be opened, is someone else's or was given up, is left out if there is another. One that
     /// is in use, forbidden or not mounted stops the start. For `cleared`, see [`Pool::open_warily`].
@@ -127,11 +139,13 @@ impl Drives {
                 continue;
             }
             FileDevice::check(&path).map_err(|error| Error::File { path: path.clone(), error })?;
-            // To open an empty folder would fill it. One that is busy is most likely this node's own.
-            let is_empty = std::fs::read_dir(&path).is_ok_and(|mut it| {
-                it.all(|file| file.is_ok_and(|it| it.file_name() == "lost+found"))
-            });
-            if let Some(Ok(device)) = (!is_empty).then(|| FileDevice::open(&path)) {
+            let device = match baton_daemon::is_claimed(&config.data) {
+                // The node runs, so only the label can tell whose drive it is.
+                true => FileDevice::peek(&path).ok(),
+                false => open_if_used(&path)
+                    .map_err(|error| Error::File { path: path.clone(), error })?,
+            };
+            if let Some(device) = device {
                 let name = path.display().to_string();
                 DriveSpec { name, device, capacity_bytes: None }.version(owner)?;
             }

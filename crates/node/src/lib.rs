@@ -84,6 +84,11 @@ pub fn check_drive(path: &std::path::Path) -> io::Result<()> {
     baton_store::drive::FileDevice::check(path)
 }
 
+/// For one that a new node is to have.
+pub fn check_drive_is_free(path: &std::path::Path) -> io::Result<()> {
+    drives::open_if_used(path).map(drop)
+}
+
 /// What its drives' labels say.
 fn owner(config: &Config, credentials: &Credentials) -> u64 {
     NodeId::named(&format!("{}/{}", credentials.cluster(), config.name)).0

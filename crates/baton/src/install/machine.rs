@@ -1,6 +1,7 @@
 //! Where the package keeps things on a machine, and setting a role up there.
 
 use std::fs;
+use std::io::{Seek, SeekFrom};
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::fs::lchown;
 use std::path::{Path, PathBuf};
@@ -9,6 +10,7 @@ use std::thread::available_parallelism;
 
 use baton_api::FormerNode;
 use baton_control::Tokens;
+use baton_net::Address;
 use baton_node::default_drive;
 use baton_proto::{Identity, Role, Version};
 use toml::{Table, Value};
@@ -34,12 +36,12 @@ pub struct Options {
     /// A node's block devices or folders [default: as before, or a folder in its data folder]
     #[arg(long, value_name = "PATH", value_delimiter = ',', value_parser = drive)]
     drives: Vec<String>,
-    /// The most that a node stores, such as 4T, split evenly over its drives [default: all that they have]
+    /// The most that a node stores, such as 4T, split evenly over its drives [default: as before, or all that they have]
     #[arg(long, value_name = "SIZE", value_parser = crate::size::parse)]
     capacity: Option<u64>,
     /// Where a node or a host finds the controllers, such as baton.example.com:7401 [default: their addresses]
     #[arg(long, value_name = "NAME:PORT", value_delimiter = ',')]
-    controllers: Vec<baton_net::Address>,
+    controllers: Vec<Address>,
     /// Write the configs but start nothing, so that they can be edited first
     #[arg(long)]
     no_start: bool,
@@ -160,6 +162,10 @@ impl Machine {
     pub fn new(name: String, address: IpAddr, options: Options) -> Result<Self, Error> {
         baton_node::check_resources(options.cores.unwrap_or(1), &options.drives, options.capacity)
             .map_err(|error| Error::Usage(error.to_string()))?;
+        for drive in options.drives.iter().filter(|_| !options.paths.config(Role::Node).exists()) {
+            baton_node::check_drive_is_free(Path::new(drive))
+                .map_err(|error| Error::Conflict(format!("{drive}: {error}")))?;
+        }
         Ok(Self { name, address, options, unready_drives: None })
     }
 
@@ -179,29 +185,76 @@ impl Machine {
         Identity::new(role, &self.name)
     }
 
-    /// A node that joins again keeps its config, so no option may say otherwise. If it was left stopped,
-    /// it stays so, unless its drives are named.
-    pub fn check_node_options(&mut self) -> Result<(), Error> {
-        let (path, Options { rack, zone, cores, drives, capacity, .. }) =
-            (self.paths().config(Role::Node), &self.options);
-        let Ok(kept) = role::load_config::<baton_node::Config>(&path) else { return Ok(()) };
-        let unready = fs::read_to_string(self.paths().at(UNREADY)).ok();
-        let unready = unready.filter(|_| !baton_daemon::is_labelled(&kept.data));
-        let differences = [
-            ("rack", rack.as_ref().is_some_and(|it| *it != kept.rack)),
-            ("cores", cores.is_some_and(|it| it != kept.cores)),
-            ("zone", zone.is_some() && *zone != kept.zone),
-            ("drives", !drives.is_empty() && !drives.iter().map(Path::new).eq(&kept.drives)),
-            ("capacity", capacity.is_some() && *capacity != kept.capacity),
-        ];
-        if let Some((key, _)) = differences.into_iter().find(|it| it.1) {
-            return Err(Error::Conflict(format!(
-                "a node that joins again keeps its config: leave --{key} out, or first set `{key}` in {}",
-                path.display()
-            )));
+    /// A member that joins again keeps its config, so no option may say otherwise. A node that was left
+    /// stopped can still be given its storage, and stays stopped unless its drives are named.
+    pub fn check_options(&mut self, role: Role, address: Option<IpAddr>) -> Result<(), Error> {
+        let (path, options) = (self.paths().config(role), &self.options);
+        let Options { rack, zone, cores, drives, capacity, controllers, .. } = options;
+        let mut differences = Vec::new();
+        let mut compare_member = |kept_address, kept_controllers: Option<&[Address]>| {
+            let are_others = |kept: &[_]| !controllers.is_empty() && controllers != kept;
+            differences.push(("address", address.is_some_and(|it| it != kept_address)));
+            differences.push(("controllers", kept_controllers.is_some_and(are_others)));
+        };
+        match role {
+            Role::Control => {
+                let Ok(kept) = self.paths().controller_config() else { return Ok(()) };
+                compare_member(kept.address, None);
+            }
+            Role::Host => {
+                let Ok(kept) = role::load_config::<baton_host::Config>(&path) else {
+                    return Ok(());
+                };
+                compare_member(kept.address, Some(&kept.controllers));
+            }
+            Role::Node => {
+                let Ok(kept) = role::load_config::<baton_node::Config>(&path) else {
+                    return Ok(());
+                };
+                compare_member(kept.address, Some(&kept.controllers));
+                let unready = fs::read_to_string(self.paths().at(UNREADY)).ok();
+                let unready = unready.filter(|_| !baton_daemon::is_labelled(&kept.data));
+                differences.extend([
+                    ("rack", rack.as_ref().is_some_and(|it| *it != kept.rack)),
+                    ("cores", cores.is_some_and(|it| it != kept.cores)),
+                    ("zone", zone.is_some() && *zone != kept.zone),
+                ]);
+                if unready.is_none() {
+                    differences.extend([
+                        (
+                            "drives",
+                            !drives.is_empty() && !drives.iter().map(Path::new).eq(&kept.drives),
+                        ),
+                        ("capacity", capacity.is_some() && *capacity != kept.capacity),
+                    ]);
+                }
+                self.unready_drives = unready;
+            }
         }
-        self.unready_drives = unready.filter(|_| drives.is_empty());
-        Ok(())
+        match differences.into_iter().find(|it| it.1) {
+            Some((key, _)) => Err(Error::Conflict(format!(
+                "a {role} that joins again keeps its config: leave --{key} out, or first set `{key}` in {}",
+                path.display()
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Gives a node that an earlier `join` has left stopped the storage that the options name.
+    pub fn ready_node(&mut self, former: Option<&FormerNode>) -> Result<(), Error> {
+        let Options { drives, capacity, .. } = &self.options;
+        if self.unready_drives.is_none() || (drives.is_empty() && capacity.is_none()) {
+            return Ok(());
+        }
+        let mut config: Table =
+            role::load_config(&self.paths().config(Role::Node)).map_err(Error::Role)?;
+        if !drives.is_empty() {
+            config.insert("drives".into(), drives.clone().into());
+            self.unready_drives = None;
+        }
+        self.set_capacity(former, &mut config);
+        self.write_config(Role::Node, &config)?;
+        self.note_unready_drives()
     }
 
     /// Returns the address that members dial.
@@ -253,11 +306,10 @@ impl Machine {
                 _ if !self.options.drives.is_empty() => {
                     config.insert("drives".into(), self.options.drives.clone().into());
                 }
-                Some(former) => self.keep_drives(&former.drives, &mut config),
+                Some(former) => self.keep_drives(former, &mut config),
                 None => {}
             }
-            let capacity = self.options.capacity.map(|it| it.min(i64::MAX as u64) as i64);
-            config.extend(capacity.map(|it| ("capacity".into(), it.into())));
+            self.set_capacity(former, &mut config);
             self.note_unready_drives()?;
         }
         // The group comes with the package, which another root may lack.
@@ -267,9 +319,32 @@ impl Machine {
         self.write_config(role, &config)
     }
 
+    /// No controller knows whether a node's config had a limit. So one whose drives are the same as before
+    /// gets the room that it had, if they would give it far more.
+    fn set_capacity(&self, former: Option<&FormerNode>, config: &mut Table) {
+        let as_before = || {
+            let node: baton_node::Config = config.clone().try_into().ok()?;
+            let FormerNode { drives, drive_capacity_bytes: had, .. } = former?;
+            let is_larger = |drive: &String| size_of_drive(Path::new(drive)) / 10 * 9 > *had;
+            let is_same = drives.iter().map(Path::new).eq(&node.drive_paths());
+            let is_limit = is_same && *had > 0 && drives.iter().any(is_larger);
+            let bytes = (is_limit && node.capacity.is_none()).then(|| had * drives.len() as u64)?;
+            eprintln!(
+                "note: the node keeps the {} that it had. To give it more, change `capacity` in {}",
+                crate::size::show(bytes),
+                self.paths().config(Role::Node).display()
+            );
+            Some(bytes)
+        };
+        if let Some(bytes) = self.options.capacity.or_else(as_before) {
+            config.insert("capacity".into(), (bytes.min(i64::MAX as u64) as i64).into());
+        }
+    }
+
     /// The default drive is on the system's disk, which a rebuild would fill. Other drives need mounts and
     /// permissions that a fresh system lacks. So the node starts only if it has had the default.
-    fn keep_drives(&mut self, drives: &[String], config: &mut Table) {
+    fn keep_drives(&mut self, former: &FormerNode, config: &mut Table) {
+        let (drives, room) = (&former.drives[..], crate::size::show(former.drive_capacity_bytes));
         let data = Path::new(config["data"].as_str().expect("the example has it"));
         let (name, path) = (&self.name, self.paths().config(Role::Node));
         let (path, by_default) = (path.display(), data.display().to_string());
@@ -284,7 +359,10 @@ impl Machine {
             ),
             _ => {
                 config.insert("drives".into(), drives.to_vec().into());
-                format!("{name} had the drives {}, which {path} now lists", drives.join(", "))
+                let drives = drives.join(", ");
+                format!(
+                    "{name} had the drives {drives}, of up to {room} each, which {path} now lists"
+                )
             }
         });
     }
@@ -388,6 +466,15 @@ impl Machine {
 
     fn starts(&self) -> bool {
         self.paths().is_system() && !self.options.no_start
+    }
+}
+
+/// That of a block device, or of the file system that a folder is on or will be on.
+fn size_of_drive(path: &Path) -> u64 {
+    match fs::File::open(path).ok().filter(|_| !path.is_dir()) {
+        Some(mut device) => device.seek(SeekFrom::End(0)).unwrap_or(0),
+        None => (path.ancestors().find_map(|it| rustix::fs::statvfs(it).ok()))
+            .map_or(0, |it| it.f_blocks * it.f_frsize),
     }
 }
 

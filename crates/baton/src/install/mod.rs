@@ -175,8 +175,8 @@ pub struct Join {
 
 impl Join {
     pub fn run(self) -> Result<(), Error> {
-        let Self { token, address, accept_data_loss, options } = self;
-        let address = address.map_or_else(|| address_towards(token.api), Ok)?;
+        let Self { token, address: named_address, accept_data_loss, options } = self;
+        let address = named_address.map_or_else(|| address_towards(token.api), Ok)?;
         let mut machine = Machine::new(token.name.clone(), address, options)?;
         let paths = &machine.paths().clone();
         let (has_data_of, has_disk) = (paths.address_of_own_node(), paths.disk_of_own_node());
@@ -184,9 +184,7 @@ impl Join {
         // A node may be refused, and no other role is then to have joined.
         let (node, others): (Vec<Role>, Vec<_>) =
             token.roles.iter().partition(|it| **it == Role::Node);
-        if !node.is_empty() {
-            machine.check_node_options()?;
-        }
+        token.roles.iter().try_for_each(|&role| machine.check_options(role, named_address))?;
         for role in node.into_iter().chain(others) {
             // A token must not overwrite another member's credentials, or another cluster's.
             let (folder, member) = (paths.credentials(role), machine.identity(role));
@@ -218,6 +216,9 @@ impl Join {
                 Etcd::rejoin(&machine, &Authority::from_pem(pem)?, etcd)?;
             }
             match joined.secrets {
+                _ if role == Role::Node && paths.config(role).exists() => {
+                    machine.ready_node(joined.former.as_ref())?
+                }
                 // One that joins again keeps its settings.
                 _ if paths.config(role).exists() => {}
                 Some(secrets) => add_controller(&machine, secrets)?,

@@ -52,7 +52,7 @@ cases! {
     join_again_ignores_options {}
     bad_zone_name_sticks {}
     bad_cores_stick {}
-    check_passes_a_busy_drive { known_bug!("W943" fails with "node check passes a drive"); }
+    check_passes_a_busy_drive {}
     #[ignore = "it waits for set times"] status_calls_served_volumes_held {}
     #[ignore = "a guest"] moved_guest_stays_paused_unnamed { known_bug!("W945" fails with "a guest paused" | "does not name"); }
     #[ignore = "a guest"] plain_guest_paused_unnamed {}

@@ -112,7 +112,12 @@ fn a_misspelt_name_passes_for_neither_revoked_nor_withdrawn() {
 /// W457.
 #[test]
 fn a_reinstalled_node_keeps_its_rack_and_cores_and_never_falls_back_on_the_systems_disk() {
-    let cluster = TestCluster::with(Shape { drives_per_node: 2, ..Shape::default() });
+    let limit = 1 << 30;
+    let cluster = TestCluster::with(Shape {
+        drives_per_node: 2,
+        capacity_bytes: Some(limit),
+        ..Shape::default()
+    });
     let former = cluster.process("n2").entry();
     let join = |root: &str, options: &str| {
         let command = cluster.baton("invite n2 --as node --again").ok();
@@ -127,6 +132,8 @@ fn a_reinstalled_node_keeps_its_rack_and_cores_and_never_falls_back_on_the_syste
     let (config, said) = join("same", "");
     assert_eq!((config.rack.as_str(), config.cores, config.drives), ("r2", 1, former.drives));
     assert!(said.contains("not started, since n2 had the drives"), "{said}");
+    // W1144. The node rounds its limit down to whole slabs.
+    assert!((limit / 10 * 9..=limit).contains(&config.capacity.unwrap()));
 
     cluster.process("c1").kill().unwrap();
     cluster.revive("c1");
@@ -135,6 +142,47 @@ fn a_reinstalled_node_keeps_its_rack_and_cores_and_never_falls_back_on_the_syste
     assert!(said.contains("not started, since the controller has not seen which drives"), "{said}");
     // W1144.
     assert_eq!(join("moved", "").1.lines().last(), said.lines().last());
+    let drive = cluster.dir().join("new-drive");
+    fs::create_dir(&drive).unwrap();
+    let (config, said) = join("moved", &format!("--drives {} --capacity 2G", drive.display()));
+    assert_eq!((config.drives, config.capacity), (vec![drive], Some(2 << 30)));
+    assert!(!said.contains("not started"), "{said}");
+}
+
+/// W943.
+#[test]
+fn a_repeated_join_refuses_another_address_or_other_controllers() {
+    let cluster = TestCluster::start();
+    for role in ["node", "host"] {
+        let join = |options: &str| {
+            let command = cluster.baton(&format!("invite m7 --as {role} --again")).ok();
+            let mut join = baton(&format!("{} {options} --root", &command["baton ".len()..]));
+            Ran::from(join.arg(cluster.dir().join(role)))
+        };
+        let first = "--address 127.0.0.7 --controllers 127.0.0.1:1";
+        [first, first, ""].into_iter().for_each(|options| drop(join(options).ok()));
+        join("--address 127.0.0.8").failed(4, "`address`");
+        join("--controllers 127.0.0.1:2").failed(4, "`controllers`");
+    }
+}
+
+/// W943.
+#[test]
+fn a_drive_that_another_node_runs_on_passes_no_check_and_no_join() {
+    let cluster = TestCluster::start();
+    let (path, theirs) =
+        (cluster.dir().join("config/n1.toml"), &cluster.process("n2").entry().drives[0]);
+    let check = || Ran::from(baton("node check --config").arg(&path));
+    check().ok();
+    let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    config.insert("drives".into(), vec![theirs.to_str().unwrap()].into());
+    fs::write(&path, config.to_string()).unwrap();
+    check().failed(1, theirs.to_str().unwrap());
+
+    let command = cluster.baton("invite m7 --as node").ok();
+    let mut join = baton(&format!("{} --drives", &command["baton ".len()..]));
+    Ran::from(join.arg(theirs).arg("--root").arg(cluster.dir().join("m7")))
+        .failed(4, "is using it");
 }
 
 #[test]

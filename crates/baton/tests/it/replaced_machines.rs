@@ -480,11 +480,7 @@ fn join_after_a_successor_at_the_same_address(meanwhile: fn(&TestCluster)) -> Ra
     write(uri, 7);
 
     let invited = cluster.baton("invite n1 --as node --again").ok();
-    let words = format!(
-        "{} --address {}",
-        &invited["baton ".len()..],
-        cluster.process("n1").entry().address
-    );
+    let words = format!("{} --address {}", &invited["baton ".len()..], first.address);
     let join = Ran::from(baton(&words).arg("--root").arg(&first.root));
     drop(running);
     join
