@@ -13,9 +13,11 @@ use std::time::{Duration, Instant};
 use baton_net::{Authority, CERTIFICATE_LIFE, unix_s};
 use baton_proto::{Identity, Role};
 use serde::Deserialize;
+use tokio::net::TcpListener;
 
 use super::machine::{Machine, Paths, run};
 use crate::error::Error;
+use crate::remote;
 
 const SETTINGS: &str = "/etc/default/etcd";
 const CREDENTIALS: &str = "/etc/etcd";
@@ -25,6 +27,8 @@ const PEER_PORT: u16 = 2380;
 const LIFE: Duration = CERTIFICATE_LIFE.saturating_mul(100);
 /// etcd takes a while to start, and refuses a new member for a few seconds after the last one has come.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A member dials a peer that is down ten times a second.
+const DIALLING_TIME: Duration = Duration::from_secs(2);
 
 /// Sockets in the data folder, for a member that nobody else is to reach. etcd wants a port in each name.
 const SOCKETS: [&str; 2] = ["client:0", "peer:0"];
@@ -89,7 +93,29 @@ impl<'a> Etcd<'a> {
                 paths.at(DATA).display()
             )));
         }
+        if let Some(caller) = self.await_old_member()? {
+            return Err(Error::Conflict(format!(
+                "a member of etcd still runs at {caller}, and two etcds would differ. If most members \
+                 have their data, mend this one with `baton invite {name} --as control --again`, and \
+                 `join`. Otherwise stop them all, and try again"
+            )));
+        }
         self.start_alone()
+    }
+
+    /// A controller lists only the members that came before its own. But each member that runs keeps
+    /// dialling all the others, so this takes the calls for ours.
+    fn await_old_member(&self) -> Result<Option<IpAddr>, Error> {
+        let address = SocketAddr::new(self.0.address(), PEER_PORT);
+        remote::runtime()?.block_on(async {
+            let listener = TcpListener::bind(address).await.map_err(|error| {
+                Error::Conflict(format!(
+                    "can't listen at {address}: {error}. Stop etcd, and try again"
+                ))
+            })?;
+            let call = tokio::time::timeout(DIALLING_TIME, listener.accept()).await;
+            Ok(call.ok().transpose()?.map(|(_, caller)| caller.ip()))
+        })
     }
 
     fn start_alone(&self) -> Result<(), Error> {

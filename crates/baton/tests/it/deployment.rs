@@ -540,7 +540,11 @@ fn a_lost_etcd_is_founded_again_only_on_request_and_its_missing_members_are_name
     let again = "init c1 --address 10.0.0.1 --etcd --again";
     site.baton("volume create disk --size 1G").ok();
     site.set_up(&site.machines["c1"], "c1", again).failed(4, "still runs");
-    site.running.drain(..6).for_each(|it| _ = it.end_with(Signal::KILL));
+    // The founder lists no other member.
+    site.running.drain(..2).for_each(|it| _ = it.end_with(Signal::KILL));
+    fs::remove_dir_all(site.path("c1/var/lib/etcd/baton")).unwrap();
+    site.set_up(&site.machines["c1"], "c1", again).failed(4, "still runs at 10.0.0.");
+    site.running.drain(..4).for_each(|it| _ = it.end_with(Signal::KILL));
     let [c1, c2, c3] = ["c1", "c2", "c3"].map(|name| {
         fs::remove_dir_all(site.path(&format!("{name}/var/lib/etcd"))).unwrap();
         site.machines.remove(name).unwrap()
