@@ -20,7 +20,7 @@ Only the API's gate asked `audit::has_room`. A directive with a field outranked 
 
 That controller's status is critical, and names its log. Each controller has the metric `baton_control_log_blocked`, with an alert. The filter goes by targets and levels alone. The unit has `LogRateLimitIntervalSec=0`.
 
-Another controller's status does not name it, since calls go on through that one.
+It also tells its peers, among its reasons for turning members away, which every version carries. Their status then has a warning, since calls go on through them.
 
 ## What it cost
 
@@ -29,3 +29,5 @@ Another controller's status does not name it, since calls go on through that one
 ## Tests
 
 The cases [`status_misses_a_blocked_log`](../../crates/baton/tests/cases/status_misses_a_blocked_log.sh) and [`log_filter_drops_audit_lines`](../../crates/baton/tests/cases/log_filter_drops_audit_lines.sh), `no_filter_leaves_out_an_audit_line`, and the test of a blocked log in `access.rs`.
+
+`another_controllers_status_names_a_log_that_is_blocked`.

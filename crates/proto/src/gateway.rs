@@ -47,7 +47,7 @@ pub enum Gossip {
     /// From a shard that the sender has admitted.
     Report(ShardId, Box<Report>),
     WantsWriteOff(ShardId, WriteOff),
-    /// Every second: the sum of its hosts' latencies, and why it has turned any members away.
+    /// Every second: the sum of its hosts' latencies, and why it turns any members or calls away.
     Digest {
         latencies: Latencies,
         /// Those of the hosts that have a request which has waited for too long.

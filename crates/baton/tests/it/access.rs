@@ -482,6 +482,27 @@ fn a_slip_in_a_tokens_line_is_refused_without_showing_the_token() {
     }
 }
 
+/// W1148.
+#[test]
+fn another_controllers_status_names_a_log_that_is_blocked() {
+    let etcd = Etcd::start();
+    let (cluster, apis) = cluster_on(&etcd);
+    cluster.process("c2").kill().unwrap();
+    let (_log, writer) = std::io::pipe().unwrap();
+    let mut command = Background::command(&cluster.process("c2").entry().argv.join(" "));
+    let _controller = Background::spawn(command.stderr(writer));
+    let ready = cluster.process("c2").url("/ready");
+    wait_until("it was ready", || fetch(&ready).is_some());
+
+    let body = "x".repeat(60_000);
+    wait_until("its log was blocked", || {
+        apis[1].send("POST", "volumes", &body).body.to_string().contains("log is blocked")
+    });
+    wait_until("its peer said so", || {
+        apis[0].get("status").body["problems"].to_string().contains("controller c2 is blocked")
+    });
+}
+
 /// H455. Each call is malformed, and is logged with its body all the same.
 #[test]
 fn a_controller_whose_log_is_blocked_refuses_changes_and_loses_no_audit_line() {

@@ -29,6 +29,7 @@ use crate::members::{
 use crate::metrics::Metrics;
 use crate::part::part;
 use crate::recovery::Continuity;
+use crate::status::blocked_log;
 use crate::status::gauges::Gauges;
 
 /// How many hosts have their exports compared with the catalog at a time. After a restart thousands
@@ -199,7 +200,8 @@ impl Reception {
         loop {
             tokio::time::sleep(REPORT_INTERVAL).await;
             fleet.note_silences();
-            let (latencies, turned_away) = (waits.digest(), fleet.turned_away_here());
+            let (latencies, mut turned_away) = (waits.digest(), fleet.turned_away_here());
+            turned_away.extend(blocked_log(&self.links.credentials().identity().name));
             links.gossip(&Gossip::Digest { latencies, stalled: waits.stalled_here(), turned_away });
             let paused = self.paused_guests.here();
             if !paused.is_empty() && self.versions.in_force() >= Version::PAUSED_GUESTS {

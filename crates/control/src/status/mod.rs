@@ -35,6 +35,16 @@ use crate::room::Room;
 use crate::upkeep::reconciler::Reconciler;
 use crate::upkeep::unheld::Unheld;
 
+const BLOCKED_LOG: &str = "is blocked, so it refuses every change";
+const BLOCKED_LOG_ADVICE: &str =
+    "See to whatever reads its standard error, such as journald. I/O and failover go on.";
+
+/// What to say of this controller's log, if that is blocked. Its peers hear it too.
+pub fn blocked_log(name: &str) -> Option<String> {
+    (!baton_daemon::audit::has_room())
+        .then(|| format!("the log of controller {name} {BLOCKED_LOG}"))
+}
+
 part! {
     pub struct Status {
         name: String,
@@ -154,12 +164,7 @@ impl Status {
                 "Ask again. If this lasts, check etcd, or the controller's disk.",
             ));
         }
-        if !baton_daemon::audit::has_room() {
-            problems.push(critical(
-                format!("the log of controller {} is blocked, so it refuses every change", self.name),
-                "See to whatever reads its standard error, such as journald. I/O and failover go on.",
-            ));
-        }
+        problems.extend(blocked_log(&self.name).map(|it| critical(it, BLOCKED_LOG_ADVICE)));
         // An old roster would mislead.
         if status.catalog != CatalogState::Old {
             problems.extend(self.volume_problems.list(&status, &reports, &service.unavailable));
@@ -280,7 +285,11 @@ impl Status {
             ));
         }
         for reason in self.fleet.turned_away().into_iter().take(NAMED_MAX) {
-            problems.push(warning(reason, "Nothing that it holds is erased or closed until then."));
+            let advice = match reason.ends_with(BLOCKED_LOG) {
+                true => BLOCKED_LOG_ADVICE,
+                false => "Nothing that it holds is erased or closed until then.",
+            };
+            problems.push(warning(reason, advice));
         }
         for (Unfinished { work, name }, failure) in self.reconciler.stuck().iter().take(NAMED_MAX) {
             let message = format!("{} {name} is held up: {failure}", describe(*work));
