@@ -22,9 +22,11 @@ A volume with one replica in doubt is not held if a target on another shard serv
 
 The proposal was to go by any target that serves. But a target counts a rebooted replica towards its majority, so held volumes would have passed for served.
 
+Reports say whom a shard misses, but not for which volume. So where both shards miss the same one, the controller looks up in the catalog whether that has a replica.
+
 ## What it cost
 
-Reports say whom a shard misses, not a volume. So a served volume can still be called held while both shards also miss some fourth node.
+One read of the catalog each second, and for each `status`, for each volume that has a target and passes for held.
 
 ## Tests
 

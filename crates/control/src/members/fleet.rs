@@ -13,7 +13,7 @@ use baton_proto::peer::{Health, Space};
 use baton_proto::{ControlId, Generation, Identity, Party, ShardId, VolumeId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
-use super::{Reports, Roster};
+use super::{Places, Reports, Roster};
 use crate::catalog::rows::Node;
 use crate::failure::Failure;
 use crate::problems::STUCK_FLUSH_US;
@@ -51,6 +51,7 @@ struct Inner {
     turned_away_elsewhere: BTreeMap<ControlId, (Instant, Vec<String>)>,
     /// The controllers that are alive, and that this one does not hear.
     cut_off: Vec<String>,
+    doubted_places: Arc<Places>,
     catalog_failure: Option<Failure>,
     write_failure: Option<Failure>,
     last_generation: Generation,
@@ -100,6 +101,7 @@ impl Fleet {
             turned_away: BTreeMap::new(),
             turned_away_elsewhere: BTreeMap::new(),
             cut_off: Vec::new(),
+            doubted_places: Arc::default(),
             catalog_failure: None,
             write_failure: None,
             last_generation: Generation::default(),
@@ -324,7 +326,14 @@ impl Fleet {
     }
 
     pub fn reports(&self) -> Reports {
+        let places = self.inner.lock().doubted_places.clone();
         Reports::new(self.sightings().into_iter().map(|(shard, it)| (shard, it.report)))
+            .with_places(places)
+    }
+
+    /// Those of the volumes that are [perhaps held](Reports::perhaps_held).
+    pub fn note_doubted_places(&self, places: Places) {
+        self.inner.lock().doubted_places = places.into();
     }
 
     /// The highest volume id in any shard's latest report.

@@ -8,7 +8,13 @@ use baton_proto::admin::{Report, Sample, Served};
 use baton_proto::{ShardId, VolumeId};
 
 /// The latest report of each shard that is up, all taken at one instant.
-pub struct Reports(BTreeMap<ShardId, Arc<Report>>);
+pub struct Reports {
+    by_shard: BTreeMap<ShardId, Arc<Report>>,
+    places: Arc<Places>,
+}
+
+/// Where the replicas of some volumes are, by the catalog. A report says whom a shard misses, but not for which volume.
+pub type Places = BTreeMap<VolumeId, BTreeSet<ShardId>>;
 
 /// The volumes of some kind.
 pub struct Tally {
@@ -67,25 +73,38 @@ impl Tally {
 
 impl Reports {
     pub fn new(reports: impl IntoIterator<Item = (ShardId, Arc<Report>)>) -> Self {
-        Self(reports.into_iter().collect())
+        Self { by_shard: reports.into_iter().collect(), places: Arc::default() }
+    }
+
+    pub fn with_places(self, places: Arc<Places>) -> Self {
+        Self { places, ..self }
+    }
+
+    /// Those that have a target, and pass for held unless their places show otherwise.
+    pub fn perhaps_held(self) -> Vec<VolumeId> {
+        let this = self.with_places(Arc::default());
+        let held = this.held_in_doubt().listed;
+        let served =
+            this.by_shard.values().filter(|_| !held.is_empty()).flat_map(|it| &it.served.0);
+        served.map(|it| it.volume).filter(|it| held.contains(it)).collect()
     }
 
     /// Of a kind that only a volume's target reports.
     pub fn by_targets(&self, of: fn(&Report) -> &Sample) -> Tally {
-        let unlisted = self.0.values().map(|it| unlisted(of(it))).sum();
+        let unlisted = self.by_shard.values().map(|it| unlisted(of(it))).sum();
         Tally { listed: self.listed(of).collect(), unlisted }
     }
 
     /// Of a kind that any of its replicas may report.
     pub fn by_replicas(&self, of: fn(&Report) -> &Sample) -> Tally {
-        at_least(self.listed(of).collect(), self.0.values().map(|it| of(it)))
+        at_least(self.listed(of).collect(), self.by_shard.values().map(|it| of(it)))
     }
 
     /// The volumes whose I/O waits for a rebooted replica. That replica speaks only of whom it can reach,
     /// and the other two may well reach each other.
     pub fn held_in_doubt(&self) -> Tally {
         let mut doubters = BTreeMap::<_, Vec<_>>::new();
-        for (&shard, report) in &self.0 {
+        for (&shard, report) in &self.by_shard {
             report
                 .in_doubt
                 .first
@@ -93,26 +112,34 @@ impl Reports {
                 .for_each(|it| doubters.entry(*it).or_default().push(shard));
         }
         let mut held = BTreeSet::from_iter(doubters.keys().copied());
-        for (&target, report) in self.0.iter().filter(|_| !doubters.is_empty()) {
+        for (&target, report) in self.by_shard.iter().filter(|_| !doubters.is_empty()) {
             let degraded = BTreeSet::from_iter(&report.degraded.first);
             for Served { volume, .. } in &report.served.0 {
                 if let Some(&[doubter]) = doubters.get(volume).map(Vec::as_slice)
-                    && self.does_without(target, doubter, degraded.contains(volume))
+                    && self.does_without(*volume, target, doubter, degraded.contains(volume))
                 {
                     held.remove(volume);
                 }
             }
         }
         held.extend(self.listed(|it| &it.in_doubt_for_good.0));
-        at_least(held, self.0.values().map(|it| &it.in_doubt))
+        at_least(held, self.by_shard.values().map(|it| &it.in_doubt))
     }
 
     /// Whether a target that is in touch with a majority has the third voter in it.
-    fn does_without(&self, target: ShardId, doubter: ShardId, is_degraded: bool) -> bool {
-        let misses = |shard| self.0[&target].missed.0.iter().any(|(it, _)| *it == shard);
-        let Report { missed, stuck_peers, .. } = &*self.0[&doubter];
-        let reaches_third =
-            !missed.0.is_empty() && (!is_degraded || missed.0.iter().all(|(it, _)| !misses(*it)));
+    fn does_without(
+        &self,
+        volume: VolumeId,
+        target: ShardId,
+        doubter: ShardId,
+        is_degraded: bool,
+    ) -> bool {
+        let misses = |shard| self.by_shard[&target].missed.0.iter().any(|(it, _)| *it == shard);
+        let Report { missed, stuck_peers, .. } = &*self.by_shard[&doubter];
+        let may_be_third = |shard| self.places.get(&volume).is_none_or(|it| it.contains(&shard));
+        let both_miss_third =
+            is_degraded && missed.0.iter().any(|&(it, _)| may_be_third(it) && misses(it));
+        let reaches_third = !missed.0.is_empty() && !both_miss_third;
         target != doubter && stuck_peers.0.is_empty() && (misses(doubter) || reaches_third)
     }
 
@@ -124,7 +151,7 @@ impl Reports {
         degraded.listed.retain(|it| !waiting.contains(it));
 
         let (mut served, mut snapshots, mut filling) = (Ids::default(), 0, 0);
-        for it in self.0.values().flat_map(|report| &report.served.0) {
+        for it in self.by_shard.values().flat_map(|report| &report.served.0) {
             if !waiting.contains(&it.volume) && served.insert(it.volume) {
                 snapshots += u64::from(it.snapshots);
                 filling += u64::from(it.is_filling);
@@ -140,12 +167,12 @@ impl Reports {
             snapshots,
             filling,
             degraded,
-            unavailable: at_least(lost, self.0.values().map(|it| &it.leaderless)),
+            unavailable: at_least(lost, self.by_shard.values().map(|it| &it.leaderless)),
         }
     }
 
     fn listed(&self, of: fn(&Report) -> &Sample) -> impl Iterator<Item = VolumeId> {
-        self.0.values().flat_map(move |report| &of(report).first).copied()
+        self.by_shard.values().flat_map(move |report| &of(report).first).copied()
     }
 }
 
@@ -190,17 +217,21 @@ mod tests {
     /// W944. Node 0 has the target, and node 2 has rebooted.
     #[test]
     fn a_rebooted_replica_holds_up_its_volume_only_if_the_other_two_are_apart() {
-        let unavailable = |target_misses: &[u64], rebooted_misses: u64| {
+        let unavailable = |target_misses: &[u64], rebooted_misses: &[u64]| {
             let missed = |nodes: &[u64]| Since(nodes.iter().map(|it| (shard(*it), 9)).collect());
             let mut target = Report { missed: missed(target_misses), ..Report::default() };
-            let mut rebooted = Report { missed: missed(&[rebooted_misses]), ..Report::default() };
+            let mut rebooted = Report { missed: missed(rebooted_misses), ..Report::default() };
             target.add_served(served(VolumeId(1)));
             target.degraded.add(VolumeId(1));
             rebooted.in_doubt.add(VolumeId(1));
             let reports = Reports::new([(shard(0), target.into()), (shard(2), rebooted.into())]);
-            reports.service(BTreeSet::new()).unavailable.count()
+            let places = Places::from([(VolumeId(1), [0, 1, 2].map(shard).into())]);
+            reports.with_places(places.into()).service(BTreeSet::new()).unavailable.count()
         };
-        assert_eq!([unavailable(&[2], 0), unavailable(&[], 1), unavailable(&[1], 1)], [0, 0, 1]);
+        let found = [unavailable(&[2], &[0]), unavailable(&[], &[1]), unavailable(&[1], &[1])];
+        assert_eq!(found, [0, 0, 1]);
+        // Both miss node 3 too, which has no replica.
+        assert_eq!([unavailable(&[3], &[1, 3]), unavailable(&[1, 3], &[1, 3])], [0, 1]);
     }
 
     /// W85
