@@ -2,7 +2,8 @@
 
 ## Status
 
-Fixed for each row that this release has written. A row of an earlier release has no checksum until it is written again.
+Fixed for each row that this release has written, unless rot hides it. A row of an earlier release has no checksum until it is written again, and one added now would vouch for whatever it holds by then.
+No checksum of a row can show that the row is missing. That needs each read from two members, or their hashes compared. Neither has been attempted, for lack of time.
 
 ## Who found it
 
@@ -33,3 +34,5 @@ Ten bytes a row, and a CRC or two for each read.
 ## Tests
 
 `every_flipped_bit_is_noticed`, `a_row_whose_value_or_key_has_rotted_is_refused` and `a_row_that_has_rotted_in_one_member_is_read_from_another`.
+
+`a_row_that_rot_has_hidden_in_one_member_is_not_taken_for_absent` is expected to fail.

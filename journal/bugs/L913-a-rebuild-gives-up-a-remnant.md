@@ -2,7 +2,9 @@
 
 ## Status
 
-Fixed.
+Fixed, but for a remnant whose record was never deposited. That takes a catalog that was lost under 0.4.0, or within a second of the salvage.
+Once the salvaged volume is deleted, the only trace is then on the absent node itself. The only cure would be to ask for the flag at every expulsion, which would teach operators to give it.
+The second could be closed by depositing before a salvage is answered. That was not attempted.
 
 ## Who found it
 
@@ -30,3 +32,5 @@ One deposit when a remnant is made, and one when it goes.
 ## Tests
 
 `a_rebuild_gives_up_no_remnant_unasked_with_a_node_or_a_drive`.
+
+`a_rebuild_gives_up_no_remnant_unasked_whose_record_was_never_deposited` is expected to fail.

@@ -2,7 +2,8 @@
 
 ## Status
 
-Fixed. For a lone clone, that holds from version 22.
+Fixed where nodes have the same memory for their capacity. For a lone clone, that holds from version 22, since no earlier report has the figure.
+Elsewhere each replica has a size of its own, and a target reports only one. Reporting rows apart from bytes would cure that. It has not been attempted, for lack of time.
 
 ## Who found it
 
@@ -29,3 +30,5 @@ A node with ample memory may use more of it for rows. See [the decision](../row-
 ## Tests
 
 `store/tests/it/prices.rs` compares the ledger with volumes' sizes, with up to 128 snapshots. The cases `snapshots_take_unshown_room`, `revert_accepted_without_room` and `lone_clone_occupies_nothing`.
+
+`a_volume_says_what_it_takes_on_a_node_with_less_memory_than_its_target` is expected to fail.

@@ -2,7 +2,8 @@
 
 ## Status
 
-Fixed, but for the first wait.
+Fixed, but for the first wait. A write needs two replicas with room, and here there is one until the rebuild ends.
+A learner could vote for new writes before it has the old ones, but that changes the protocol's rule for a majority. It has not been attempted.
 
 ## Who found it
 
@@ -28,3 +29,5 @@ That wait is over the 10 s of the promise.
 ## Tests
 
 `only_a_volume_that_cannot_be_written_is_rebuilt_within_the_grace_time`, and the case `enospc_beside_an_empty_spare`.
+
+The case [`writes_wait_for_a_slow_spare`](../../crates/baton/tests/cases/writes_wait_for_a_slow_spare.sh) is expected to fail.

@@ -2,7 +2,8 @@
 
 ## Status
 
-Fixed, but for the calls of recovery.
+Fixed, but for the calls of recovery. No fix is possible for those while they are to work in an outage.
+A controller that reaches no node has nowhere to record a call but its own machine, and a restore of that machine removes every trace.
 
 ## Who found it
 
@@ -30,3 +31,5 @@ Those calls fail while all racks or zones but one are out of reach.
 ## Tests
 
 `a_controller_that_reaches_one_rack_confirms_only_the_calls_that_recovery_needs`, and the case [`cut_off_controller_has_no_witness`](../../crates/baton/tests/cases/cut_off_controller_has_no_witness.sh).
+
+`a_restore_does_not_undo_a_cut_off_controllers_invitation_unnoticed` is expected to fail.

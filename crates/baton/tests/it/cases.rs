@@ -45,6 +45,7 @@ cases! {
     #[ignore = "slow"] deleted_snapshots_use_up_the_limit {}
     #[ignore = "slow"] revert_beside_a_node_at_89 {}
     #[ignore = "slow"] enospc_beside_an_empty_spare {}
+    #[ignore = "slow"] writes_wait_for_a_slow_spare { known_bug!("W939" fails with "beside an empty node"); }
     #[ignore = "it writes 150 MiB"] no_creation_beside_a_full_node {}
     #[ignore = "needs 0.3.0"] old_manifest_gets_no_parity {}
     rotten_label_blames_the_key {}

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use baton_known_bug::known_bug;
 use baton_local::Shape;
 use baton_nbd_client::Client;
 use serde_json::json;
@@ -117,6 +118,39 @@ fn a_rebuild_gives_up_no_remnant_unasked_with_a_node_or_a_drive() {
     rebuild(&cluster);
     cluster.baton("volume create back --from monday").ok();
     assert_eq!(visiting(api, "back", first_byte), 1);
+}
+
+/// Release 0.4.0 deposits no record of a remnant.
+#[test]
+fn a_rebuild_gives_up_no_remnant_unasked_whose_record_was_never_deposited() {
+    known_bug!("L913" fails with "the remnant is given up");
+    let cluster = with_a_remnant_on_n3();
+    assert_eq!(cluster.api.delete("volumes/db").status, 204);
+    kill(&cluster, &["c1", "n1", "n2", "n3"]);
+    for node in ["n1", "n2"] {
+        drop(fs::remove_dir_all(cluster.process(node).entry().data.join("deposits")));
+    }
+    cluster.process("c1").empty_data().unwrap();
+    ["c1", "n1", "n2"].into_iter().for_each(|it| cluster.process(it).start().unwrap());
+    wait_until("the rebuild was refused for the remnant", || {
+        let ran = cluster.baton("catalog rebuild --expel n3");
+        assert!(!ran.stdout.contains("n3 is expelled"), "the remnant is given up");
+        ran.stderr.contains("the disks of n3 may")
+    });
+}
+
+#[test]
+fn no_last_good_copy_is_revoked_unasked_at_a_version_that_cannot_read_the_others() {
+    known_bug!("L925" fails with "the last good copy is given up");
+    let cluster = TestCluster::adjusted(&Shape::default(), |cluster| {
+        edit_controller(cluster, |it| it["founded_at_version"] = 20.into());
+        for node in ["n2", "n3"] {
+            configure(cluster, node, |it| it.drives = vec![it.data.join("d0")]);
+        }
+    });
+    crate::last_copies::rotten_volume(&cluster, 8, ["n2", "n3"]);
+    let answer = cluster.api.post("revocations", json!({ "role": "node", "name": "n1" }));
+    assert_ne!(answer.status, 200, "the last good copy is given up");
 }
 
 /// n3 has started without one of its drives, at a version at which only an operator writes that off.

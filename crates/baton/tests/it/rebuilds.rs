@@ -379,6 +379,27 @@ fn a_controller_that_reaches_one_rack_confirms_only_the_calls_that_recovery_need
     wait_until("it was confirmed", || mark_host().status == 200);
 }
 
+#[test]
+fn a_restore_does_not_undo_a_cut_off_controllers_invitation_unnoticed() {
+    baton_known_bug::known_bug!("W946" fails with "the invitation is gone");
+    let cluster = TestCluster::start();
+    kill(&cluster, &["h1", "h2", "n1", "n2", "n3"]);
+    cluster.process("c1").pause().unwrap();
+    copy_machine(&cluster, false);
+    cluster.process("c1").resume().unwrap();
+    cluster.baton("invite later --as host").ok();
+    kill(&cluster, &["c1"]);
+
+    copy_machine(&cluster, true);
+    reboot_controller(&cluster);
+    revive(&cluster, &["c1", "n1", "n2", "n3"]);
+    wait_until("the catalog was found out", || {
+        let answer = cluster.api.send("DELETE", "invitations/later", "");
+        assert_ne!(answer.status, 404, "the invitation is gone, and nothing says so");
+        status(&cluster.api).catalog == CatalogState::Old
+    });
+}
+
 /// W280. The call changes no log, and the power fails as soon as it is answered.
 #[test]
 fn a_restored_controller_waits_for_a_witness_of_its_last_call_though_most_nodes_are_up() {

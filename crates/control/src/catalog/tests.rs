@@ -190,6 +190,26 @@ async fn a_row_that_has_rotted_in_one_member_is_read_from_another() {
     assert_eq!(sound.catalog("test").backend.range(marks, 9).await.unwrap().len(), 1);
 }
 
+/// Two etcds stand for members that differ, with no damaged row to show it. The first lacks a row that the second has.
+async fn read_from_members_that_differ() -> Result<Option<Count>, CatalogError> {
+    let (mut lacking, sound) = (Etcd::start(1).await, Etcd::start(1).await);
+    put(&sound.catalog("test"), &count("x", 2)).await;
+    lacking.urls.extend(sound.urls.clone());
+    lacking.catalog("test").get("x").await
+}
+
+#[tokio::test]
+async fn a_row_that_rot_has_hidden_in_one_member_is_not_taken_for_absent() {
+    baton_known_bug::known_bug!("L1147" fails with "that member is believed");
+    assert_ne!(read_from_members_that_differ().await, Ok(None), "that member is believed");
+}
+
+#[tokio::test]
+async fn a_member_that_an_earlier_release_has_founded_anew_is_not_believed() {
+    baton_known_bug::known_bug!("H1151" fails with "that member is believed");
+    assert_ne!(read_from_members_that_differ().await, Ok(None), "that member is believed");
+}
+
 async fn a_commit_writes_nothing_if_a_row_that_it_read_has_changed(a: &Catalog, b: &Catalog) {
     // It appears, changes, and goes.
     for next in [Some(count("x", 1)), Some(count("x", 2)), None] {

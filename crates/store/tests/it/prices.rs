@@ -67,3 +67,11 @@ fn a_revert_asks_for_the_price_of_the_rows_that_it_adds() {
     let growth = rig.store.growth_by_revert(VOLUME, &first, 0);
     assert_eq!(growth, (i64::from(EXTENTS) * 64 * 1024, None));
 }
+
+#[test]
+fn a_volume_says_what_it_takes_on_a_node_with_less_memory_than_its_target() {
+    baton_known_bug::known_bug!("W937" fails with "the follower counts more");
+    let said = with_snapshots(64, 1024 * MIB).store.footprint_bytes(VOLUME);
+    let used = with_snapshots(64, MIB).pool.status().used_bytes;
+    assert!(used <= said + MIB, "the follower counts more: {used} against {said}");
+}
