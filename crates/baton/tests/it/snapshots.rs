@@ -495,6 +495,7 @@ fn a_salvage_brings_back_no_snapshot_or_export_that_has_ended_and_backups_go_on(
     cluster.baton("volume salvage disk --node n1 --accept-data-loss").ok();
     ["n2", "n3"].iter().for_each(|node| cluster.revive(node));
     api.wait_healthy("disk");
+    wait_until("the old volume had those two alone", || status(api).snapshots == 2);
 
     api.snapshot("next", &["disk"]);
     for since in ["kept", "lost"] {
@@ -503,7 +504,7 @@ fn a_salvage_brings_back_no_snapshot_or_export_that_has_ended_and_backups_go_on(
         assert!(totals.contains("100.0%") && totals.contains("dirty"), "since {since}: {totals}");
     }
     assert!(head(&api.export("kept", "h1", None)["disk"], data.len()) == data);
-    wait_until("the volume had those two alone", || status(api).snapshots == 2);
+    wait_until("the new snapshot was counted too", || status(api).snapshots == 3);
 
     // No controller tells this host that its export was closed.
     cluster.process("c1").kill().unwrap();
