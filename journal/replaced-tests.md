@@ -1765,3 +1765,12 @@ Each was seen to pass. None was tried against a planted bug, and nobody else has
 | Two stories in `old_disks.rs` that order a target back to its first node | A target now refuses that as a step of balancing, so they would have tested less. They drain every other node instead. Their demands are unchanged. | Not reviewed yet. |
 | `overload_is_pushed_back_and_changes_no_target` | It is back as it was before it allowed 16 handovers, and allows none ([T890](bugs/T890-balancing-in-a-test-of-overload.md)). The copy of it with no controller has gone, since it asked nothing more. | Not reviewed yet. |
 | The rule of `check/` that targets don't flap | Any handover was excused if the controller had logged some move of that volume. It must now match an earlier order to leave that very node, and for load to go to that very node. Still only one is excused. A change may now cost only three epochs, and faults that had no limit have one on handovers that nobody ordered. `nothing` and `fill-devices-in-turn` are new faults. | Not reviewed yet. |
+
+## A join with another address, and a count of snapshots
+
+Nobody else has read these yet.
+
+| Test | What changed |
+| --- | --- |
+| `join_after_a_successor_at_the_same_address`, in `replaced_machines.rs` | Its last `join` named an address that was not in the machine's config, and that was [ignored](bugs/W943-a-repeated-join-ignores-its-options.md). It now names the config's. Its two tests assert what they did. |
+| `a_salvage_brings_back_no_snapshot_or_export…` | It waits for two snapshots [before it takes a third](bugs/H1460-a-test-counts-snapshots-by-an-old-report.md), and then for three. |
