@@ -16,12 +16,15 @@ import time
 import urllib.request
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 READY_S = 60
 DEVICE_SIZE = "3g"
 PIDFD_GETFD = 438  # The system call.
-BALANCING = re.compile(r'^(\S+) .* (?:transferring a busy target volume=v(\d+) '
-                       r'|moving volume="(\S+)" cause=Filling )', re.MULTILINE)
+ORDERS = [re.compile(rf"^(?P<at>\S+) .* {it}", re.MULTILINE) for it in (
+    r"transferring a busy target volume=v(?P<volume>\d+) source=(?P<source>\S+) "
+    r"target=(?P<target>\S+) ",
+    r'moving volume="(?P<volume>\S+)" cause=(?P<cause>\w+) source=(?P<source>\S+) ')]
 
 
 class Process:
@@ -74,11 +77,12 @@ class Process:
             capture_output=True, text=True)
         return f"exit {done.returncode}: {done.stderr}" if done.returncode else None
 
-    def balancing(self) -> list[tuple[float, str]]:
-        """The Unix time and the volume, for each move that a controller has made for load or room."""
-        lines = BALANCING.findall(self._log.read_text(errors="replace"))
-        return [(datetime.fromisoformat(at).timestamp(), by_id or by_name)
-                for at, by_id, by_name in lines]
+    def orders(self) -> list[dict[str, Any]]:
+        """Each handover or move that a controller has ordered. A volume has its name or its id."""
+        log = self._log.read_text(errors="replace")
+        return [{"cause": "Load", "target": None, **it.groupdict(),
+                 "at": datetime.fromisoformat(it["at"]).timestamp()}
+                for order in ORDERS for it in order.finditer(log)]
 
     def last_words(self):
         return self._log.read_text(errors="replace").splitlines()[-1:]

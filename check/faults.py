@@ -8,11 +8,12 @@ import random
 from asyncio import sleep, to_thread
 
 from .cluster import Process
+from .fill import Fill
 from .judge import aims
-from .loads import TRIMMER
+from .loads import CHURN, TRIMMER
 from .means import LONG_S, Means
 from .tenant import Tenant
-from .vm import Vm
+from .vm import Vm, detach_and_delete
 
 GLITCH_S = 3
 GRACE_S = 25
@@ -22,12 +23,13 @@ CRASHES = ("restart-node", "restart-node", "kill-all-nodes", "kill-everything")
 # Most of these are long, and would crowd the others out of a short run.
 SECOND_DECK = ("empty-every-disk", "terminate-node", "replace-authority", "spoil-snapshots",
                "empty-catalog", "old-catalog", "lose-catalog-and-node", "lose-catalog-and-agent",
-               "hand-over-agents", "hand-over-in-outage", "crash-in-handover")
-FILLING = ("fill-device", "fill-device-and-kill-node", "fill-two-devices", "move-while-full")
+               "hand-over-agents", "hand-over-in-outage", "crash-in-handover", "hover-at-full")
+FILLING = ("fill-device", "fill-device-and-kill-node", "fill-two-devices", "move-while-full",
+           "hover-at-full")
 HEAVY_ONLY = ("lossy-node", "stutter-node", "narrow-link", "lose-file", "shorten-file",
               "fill-device", "fill-device-and-kill-node", "fill-two-devices", "miss-creation",
               "outlast-grace", "lose-claims-answer", "grow-unheard", "move-while-full",
-              "crash-loop-agent", "delay-old-agent", "narrow-targets-link")
+              "crash-loop-agent", "delay-old-agent", "narrow-targets-link", "hover-at-full")
 ZONES_ONLY = ("kill-zone", "drain-zone", "destroy-zone-in-move")
 
 
@@ -71,6 +73,11 @@ class Nemesis(Means):
                 for name in ("halts", "replica_panics", "damaged_blocks", "quarantines",
                              "direct_blocks", "written_back_blocks")})
         return after
+
+    @fault(0)
+    async def nothing(self) -> list[Process]:
+        await sleep(LONG_S)
+        return []
 
     # One node, or one rack.
 
@@ -291,6 +298,23 @@ class Nemesis(Means):
                     await sleep(LONG_S)
                     await give_room()
         return nodes
+
+    @fault(None)
+    async def hover_at_full(self) -> list[Process]:
+        """Nothing fails, but the nodes have room only by turns. No target may chase it."""
+        heap = Fill(f"heap-at-{self._recorder.now():.0f}", 3072, self._host().name, self._rng,
+                    api=self._api, recorder=self._recorder, load=CHURN)
+        await heap.boot()
+        with self._recorder.spell("no_room"), self._recorder.spell("full_device"):
+            async with heap.writing():
+                with self._recorder.spell("aim", name=aims.NO_ROOM):
+                    await heap.until_refused()
+                await sleep(2 * LONG_S)
+            await heap.read_back()
+            await detach_and_delete(heap, self._api)
+            await sleep(GLITCH_S)
+        await self._watch.note_histories()  # Later changes would push these out.
+        return []
 
     @fault(None)
     async def move_while_full(self):

@@ -8,17 +8,18 @@ import asyncio
 import contextlib
 
 from .guest import Guest
-from .loads import BULK, Image
+from .loads import BULK
 from .vm import create_and_attach
 
 
 class Fill:
-    load, think_s = BULK, 0
+    think_s = 0
 
-    def __init__(self, name, mib, host, rng, *, api, recorder):
+    def __init__(self, name, mib, host, rng, *, api, recorder, load=BULK):
+        self.load = load
         self.name, self.rng, self.recorder, self.tasks = name, rng, recorder, None
-        self.disks = [Image(f"{name}-{index}", mib // 2, rng) for index in range(2)]
-        self.seconds = mib / BULK.mib_s
+        self.disks = [load.disk(f"{name}-{index}", mib // 2, rng) for index in range(2)]
+        self.seconds = mib / load.mib_s
         self._api, self._host, self._guest = api, host, None
 
     async def boot(self):

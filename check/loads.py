@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import random
 import time
 from dataclasses import dataclass
 
@@ -113,6 +114,15 @@ class Image(Log):
         return _fill(self._mib * MIB, (MIB, MIB, 2 * MIB, 4 * MIB), rng)
 
 
+class Heap(Image):
+    """Written and trimmed all over, so that it frees a little of its room all the time."""
+
+    def pick(self, op: str, rng: random.Random) -> tuple[int, int]:
+        first = rng.randrange(len(self._edges) - 1)
+        start, sectors = self._range(first, first + 1)
+        return start, sectors
+
+
 class Ring(Log):
     """Single blocks, so that a write is quick and is not soon overwritten."""
 
@@ -175,6 +185,7 @@ VHOST = Load("vhost", Disk, 6, _mix(45, 45, 5, 5, 0), stays_s=LIGHT.stays_s, is_
 RELAY = Load("relay", Ring, 1, _mix(0, 1, 0, 0, 0), stays_s=(0, 0.1, 0.3, 1), is_serial=True)
 TRIMMER = Load("trimmer", Disk, 4, _mix(25, 45, 15, 15, 0), stays_s=(0, 0.05, 0.2, 0.5))
 BULK = Load("bulk", Image, 2, _mix(10, 90, 0, 0, 0), iops=1000, mib_s=64)
+CHURN = Load("churn", Heap, 2, _mix(5, 70, 25, 0, 0), iops=1000, mib_s=128)
 _DATABASE = Load("database", Table, 32, _mix(28, 70, 0.5, 0.5, 1), iops=1200, mib_s=20)
 HEAVY = (_DATABASE, _DATABASE, _DATABASE,
          Load("logs", Log, 16, _mix(20, 78, 1, 0, 1), iops=400, mib_s=20),

@@ -4,8 +4,9 @@ from collections import Counter, defaultdict
 
 from .judge import promises
 from .judge.aims import caught_trims
-from .judge.service import stalls, target_changes
+from .judge.service import stalls
 from .judge.snapshots import races
+from .judge.targets import target_changes
 from .judge.turns import CHANGES, Turns
 from .payload import SECTOR
 

@@ -64,7 +64,7 @@ async def run(options, api, recorder, cluster=None):
     await asyncio.gather(*(each.read_back() for each in vms + albums))
     await watch.note_histories()
     if cluster:
-        await watch.note_balancing(cluster.controllers[0].balancing())
+        await watch.note_orders(cluster.controllers[0].orders())
     if options.heavy:
         await _read_from_each_replica(vms + albums, api, watch, recorder, rounds=2)
     await asyncio.gather(*(each.clear() for each in (*albums, relay)))
@@ -85,7 +85,7 @@ async def _fill(name, mib, host, api, recorder, cluster):
             await _await_faults("The fill", fill.seconds, watch)
     await watch.note_histories()
     if cluster:
-        await watch.note_balancing(cluster.controllers[0].balancing())
+        await watch.note_orders(cluster.controllers[0].orders())
     await _read_from_each_replica([fill], api, watch, recorder, rounds=1)
     await detach_and_delete(fill, api)
 

@@ -100,15 +100,18 @@ class Watch:
             for event in history["events"]:
                 if event["change"] == "target":
                     self._recorder.add("takeover", volume=name, epoch=event["number"],
-                                       target=event["to"], reason=event["reason"])
+                                       target=event["to"], reason=event["reason"],
+                                       time=self._time_of(event["at_ms"] / 1000))
 
-    async def note_balancing(self, moves: list[tuple[float, str]]) -> None:
-        """Each has a Unix time, and a volume's name or id."""
+    async def note_orders(self, orders: list[dict[str, Any]]) -> None:
         for name in self.volumes:
             its_id = str((await self._api.require("GET", f"/volumes/{name}"))["id"])
-            for unix_time in (at for at, volume in moves if volume in (name, its_id)):
-                self._recorder.add("balanced", volume=name,
-                                   time=self._recorder.now() - (time.time() - unix_time))
+            for order in (it for it in orders if it["volume"] in (name, its_id)):
+                self._recorder.add("ordered", volume=name, time=self._time_of(order["at"]),
+                                   **{key: order[key] for key in ("cause", "source", "target")})
+
+    def _time_of(self, unix_time: float) -> float:
+        return float(self._recorder.now() - (time.time() - unix_time))
 
     async def _look_at_all(self):
         return dict(zip(self.volumes, await asyncio.gather(*map(self._look, self.volumes))))

@@ -59,6 +59,15 @@ Whether a sick target is to be replaced at all is still [the election's question
 
 It costs a request nothing: a target with ample room returns at the same test as before. An idle volume has no timer, message or buffer for it.
 
+## The judges
+
+| Judge | Rule | With T980 planted | With T981 planted |
+| --- | --- | --- | --- |
+| The simulator | Three epochs for each fault or order, or for each minute that a trouble lasts. None without either | Caught, on backlogged drives | Caught, on nodes that hover under writes and trims |
+| `check/` | One change for a fault, in three epochs. For faults of many steps, three handovers in a minute that nobody ordered | Caught in a made-up record. No fault of its own backlogs the drives | Caught by `hover-at-full`: 42 changes of one volume, against 1 |
+
+The bugs are `impatient-elections` and `room-is-chased`. To fill real devices by turns showed nothing, since a node under a light load has room in hand for minutes.
+
 ## What went wrong, and what is left
 
 - At first every return made writes wait for 5 s. A node that had long been full then won a failover by its log, and stalled them for that long. The wait now counts from when the target filled.

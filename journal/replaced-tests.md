@@ -1774,3 +1774,4 @@ Nobody else has read these yet.
 | --- | --- |
 | `join_after_a_successor_at_the_same_address`, in `replaced_machines.rs` | Its last `join` named an address that was not in the machine's config, and that was [ignored](bugs/W943-a-repeated-join-ignores-its-options.md). It now names the config's. Its two tests assert what they did. |
 | `a_salvage_brings_back_no_snapshot_or_export…` | It waits for two snapshots [before it takes a third](bugs/H1460-a-test-counts-snapshots-by-an-old-report.md), and then for three. |
+| The rule of `check/` that targets don't flap | Any handover was excused if the controller had logged some move of that volume. It must now match an earlier order to leave that very node, and for load to go to that very node. Still only one is excused. A change may now cost only three epochs, and faults that had no limit have one on handovers that nobody ordered. `nothing` and `hover-at-full` are new faults. | Not reviewed yet. |

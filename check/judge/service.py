@@ -1,4 +1,4 @@
-"""Stalls, targets and recovery."""
+"""Stalls, one target at a time, and recovery."""
 
 import re
 from collections import defaultdict
@@ -7,7 +7,7 @@ from operator import attrgetter
 from types import SimpleNamespace
 
 from .data import Best
-from .promises import (COMPLETE, MOVES_END, NO_FLAPPING, ONE_OWNER, ONE_TARGET, RECOVERY,
+from .promises import (COMPLETE, MOVES_END, ONE_OWNER, ONE_TARGET, RECOVERY,
                        TEN_SECONDS, ZONES, show)
 from .turns import CHANGES, Turn
 
@@ -27,12 +27,6 @@ def violations(record, turns):
             yield MOVES_END, f"this took over {LIMIT_S} s, faults aside: {call}"
     yield from _one_at_a_time(ONE_TARGET, record["view"], "epoch", "target", record["takeover"])
     yield from _one_at_a_time(ONE_OWNER, record["view"], "generation", "owner")
-    for fault, changes in target_changes(record):
-        for volume, epochs in changes.items():
-            changed = len(epochs) - _is_balanced(record, fault, volume, epochs)
-            if fault.most_changes is not None and changed > fault.most_changes:
-                yield NO_FLAPPING, (f"{fault.name} of {fault.victims} at {fault.start:.1f} s gave "
-                                    f"{volume} these targets: {epochs}")
     for zones in record["zones"]:
         for view in record["view"]:
             if hasattr(view, "nodes") and len({zones.of[node] for node in view.nodes}) < 3:
@@ -101,27 +95,6 @@ def _time_outside(start, end, spans):
         outside += max(span.start - start, 0)
         start = max(start, span.end)
     return outside + max(end - start, 0)
-
-
-def target_changes(record):
-    """Yields (fault, {volume: {epoch: target}}). An epoch that nobody won is no change."""
-    targets = defaultdict(dict)
-    for entry in record["view"]:
-        targets[entry.volume][entry.epoch] = entry.target
-    for entry in record["takeover"]:
-        targets[entry.volume][entry.epoch] = f"{entry.target} ({entry.reason})"
-    for fault in record["fault"]:
-        yield fault, {volume: {epoch: target for epoch, target in targets[volume].items()
-                               if fault.before[volume] < epoch <= last}
-                      for volume, last in (fault.after or {}).items()}
-
-
-def _is_balanced(record: dict[str, Entries], fault: SimpleNamespace, volume: str,
-                 targets: dict[int, str]) -> bool:
-    """Whether one of those changes is a handover that the controller asked for, for load or room."""
-    return any("(handed over" in it for it in targets.values()) and any(
-        it.volume == volume and fault.start - 1 <= it.time <= fault.end
-        for it in record["balanced"])
 
 
 def _one_at_a_time(promise, views, number_key, holder_key, more=()):

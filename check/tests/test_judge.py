@@ -401,24 +401,58 @@ class Service(Story):
         self.view(4, epoch=2, target="n2")
         self.expect(promises.NO_FLAPPING)
 
-    def test_only_one_handover_that_is_for_load_is_not_the_faults(self):
-        self.add("fault", name="false-reports", victims=[], start=3, end=9, most_changes=0,
-                 before={"a": 1}, after={"a": 4})
-        self.add("takeover", volume="a", epoch=2, target="n2", reason="handed over, for a move")
-        for volume, time in ("a", 1), ("b", 5):
-            self.add("balanced", volume=volume, time=time)
-        self.expect(promises.NO_FLAPPING)
-        for time in 5, 7:
-            self.add("balanced", volume="a", time=time)
+    def fault(self, epochs, most_changes):
+        self.view(2)
+        self.add("fault", name="false-reports", victims=[], start=3, end=9,
+                 most_changes=most_changes, before={"a": 1}, after={"a": 1 + epochs})
+
+    def hand_over(self, epoch, target):
+        self.add("takeover", volume="a", epoch=epoch, target=target, time=6,
+                 reason="handed over, for a move")
+
+    def order(self, **fields):
+        self.add("ordered", **{**dict(volume="a", time=5, cause="Load", source="n1", target="n2"),
+                               **fields})
+
+    def test_a_handover_is_the_faults_unless_it_obeys_an_order(self):
+        self.fault(1, most_changes=0)
+        self.hand_over(2, "n2")
+        for other in (dict(volume="b"), dict(time=1), dict(time=7), dict(source="n3"),
+                      dict(target="n3"), dict(cause="Filling", source="n3", target=None),
+                      dict(cause="Lost", source="n3", target=None)):
+            self.order(**other)
+            self.expect(promises.NO_FLAPPING)
+        self.order()
         self.expect()
-        self.add("takeover", volume="a", epoch=3, target="n3", reason="handed over, for a move")
+
+    def test_only_one_handover_that_is_for_load_is_not_the_faults(self):
+        self.fault(2, most_changes=0)
+        self.order(cause="Filling", target=None)
+        self.order(source="n2", target="n3")
+        self.hand_over(2, "n2")
+        self.expect()
+        self.hand_over(3, "n3")
         self.expect(promises.NO_FLAPPING)
 
     def test_a_failover_is_no_handover_for_load(self):
-        self.add("fault", name="false-reports", victims=[], start=3, end=9, most_changes=0,
-                 before={"a": 1}, after={"a": 2})
+        self.fault(1, most_changes=0)
         self.add("takeover", volume="a", epoch=2, target="n2", reason="both other replicas lost it")
-        self.add("balanced", volume="a", time=5)
+        self.order()
+        self.expect(promises.NO_FLAPPING)
+
+    def test_elections_run_in_circles(self):
+        """T980."""
+        self.fault(4, most_changes=1)
+        self.view(8, epoch=5, target="n2")
+        self.expect(promises.NO_FLAPPING)
+
+    def test_a_target_chases_room(self):
+        """T981."""
+        self.fault(4, most_changes=None)
+        for epoch, target in enumerate(("n2", "n3", "n1"), 2):
+            self.hand_over(epoch, target)
+        self.expect()
+        self.hand_over(5, "n2")
         self.expect(promises.NO_FLAPPING)
 
     def test_two_replicas_share_a_zone(self):

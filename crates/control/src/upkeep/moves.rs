@@ -122,7 +122,8 @@ impl Mover {
     }
 
     async fn transfer(&self, Transfer { volume, from, to }: Transfer) {
-        tracing::info!(%volume, %from, %to, "transferring a busy target");
+        let [source, target] = [from, to].map(|it| self.fleet.roster().node_name(it));
+        tracing::info!(%volume, %source, %target, %from, %to, "transferring a busy target");
         self.links.request(from, volume, Op::Transfer { to: Some(to) }, false).await;
     }
 
@@ -198,7 +199,8 @@ impl Mover {
                 let next = Move { id, name: name.to_owned(), from: next.from, to: next.to };
                 transaction.put(&next);
                 transaction.commit().await?;
-                tracing::info!(volume = name, ?cause, from = ?next.from, to = ?next.to, "moving");
+                let source = roster.node_name(from);
+                tracing::info!(volume = name, ?cause, %source, from = ?next.from, to = ?next.to, "moving");
                 self.witnesses.flush().await;
             }
         }
