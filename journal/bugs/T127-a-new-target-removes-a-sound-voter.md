@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. Seen only in simulation, with no loss and no wrong answer.
+Fixed. Seen only in simulation, with no loss and no wrong answer.
 
 ## How it showed
 
@@ -11,14 +11,17 @@ The new one removed that voter, added a learner on the node's former disk, and r
 
 ## Cause
 
-`Peers::has_lost_disk` takes a shard that is in touch with another disk to have lost the member's. But its last round trip may be older than the member. A peer stays in touch for up to 2 s without one, so the whole rebuild must fit in that time.
+A target took a shard that was in touch with another disk to have lost the member's. But its last round trip may be older than the member. A peer stays in touch for up to 2 s without one, so the whole rebuild must fit in that time.
 The removal is an ordinary change of members, and the successor begins from the removed copy's data.
 
-## What a fix needs
+## Fix
 
-Count only a round trip that began after the target learnt of the member, and look at the members again when that ends. It was not tried.
-Until then the judge excuses a removal by a target whose last answer from that shard is of an earlier run.
+Another disk counts only in a round trip that began after the replica last learnt of a new member. Until one has ended, the member is merely out of reach, and the target looks again at each heartbeat.
+
+## What it cost
+
+A disk that is lost just as a member is added, or as the target's replica is loaded, is noticed up to two heartbeats later.
 
 ## Test
 
-`a_new_target_keeps_a_voter_whose_new_disk_it_has_yet_to_hear_from` is expected to fail.
+`a_new_target_keeps_a_voter_whose_new_disk_it_has_yet_to_hear_from`. The judge still has its excuse for this bug, which should now go.

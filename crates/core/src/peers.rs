@@ -134,6 +134,11 @@ impl Peer {
         self.owes_answer().then_some(self.relayed_at)
     }
 
+    /// When the last round trip with it began.
+    pub fn echoed(&self) -> Time {
+        self.echoed
+    }
+
     pub fn connected_at(&self) -> Time {
         self.connected_at
     }
@@ -330,7 +335,7 @@ impl Peers {
     }
 
     /// The member's shard is in touch, with another disk.
-    pub fn has_lost_disk(&self, member: &Member) -> bool {
+    pub fn has_other_disk(&self, member: &Member) -> bool {
         self.touch(member.shard) > Touch::Lost && self.reach(member).is_none()
     }
 

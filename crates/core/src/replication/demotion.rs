@@ -52,6 +52,8 @@ struct Question {
     absent: ReplicaId,
     asked_at: Time,
     is_seconded: bool,
+    /// All that came in the same turn as the answer has been read. The member's heartbeat may be among that.
+    is_ripe: bool,
 }
 
 impl Demoter {
@@ -63,6 +65,9 @@ impl Demoter {
     /// Whether to demote this voter now. The other survivor must miss it too, or one broken link
     /// would cost the volume a voter.
     pub fn may_demote(&mut self, cx: &mut Context, group: &mut Group, absent: &Member) -> bool {
+        if self.question.as_ref().is_some_and(|it| it.is_seconded && !it.is_ripe) {
+            return false;
+        }
         // The inputs of one turn share a time, so a return at that of the question may have followed it.
         let is_seconded = self.question.take_if(|it| it.is_seconded).is_some_and(|it| {
             it.absent == absent.id
@@ -74,8 +79,12 @@ impl Demoter {
         }
         if !is_seconded && cx.now >= self.ask_at && self.has_turn(cx, group) {
             self.ask_at = cx.now + STUCK_AFTER.min(cx.absences.demote_after());
-            self.question =
-                Some(Question { absent: absent.id, asked_at: cx.now, is_seconded: false });
+            self.question = Some(Question {
+                absent: absent.id,
+                asked_at: cx.now,
+                is_seconded: false,
+                is_ripe: false,
+            });
             for survivor in group.other_voters().filter(|it| it.id != absent.id) {
                 group.tell(cx, survivor.id, Body::Misses(absent.id));
             }
@@ -87,6 +96,12 @@ impl Demoter {
         if let Some(question) = &mut self.question {
             question.is_seconded |= question.absent == absent;
         }
+    }
+
+    /// Alarms ring after a turn's inputs. Returns whether an answer has just become ripe.
+    pub fn handle_alarm(&mut self) -> bool {
+        let answered = self.question.as_mut().filter(|it| it.is_seconded);
+        answered.is_some_and(|it| !std::mem::replace(&mut it.is_ripe, true))
     }
 
     /// Paces the changes of a shard's volumes. If it is not yet this one's turn, it is woken for that.
@@ -159,7 +174,7 @@ impl Reinstatement {
         latest: Option<&[Member]>,
         report: &mut Report,
     ) {
-        let is_lost = |it: &Member| self.ended == Some(it.id) || cx.peers.has_lost_disk(it);
+        let is_lost = |it: &Member| self.ended == Some(it.id) || cx.peers.has_other_disk(it);
         let is_down = |it: &Member| is_lost(it) || cx.peers.reach(it).is_none() || is_stuck(cx, it);
         // A word that was overtaken by the member's return must not decide a later wait.
         let is_back = |it: &&Member| cx.absences.is_expelled(group.volume, it.id) && !is_down(it);

@@ -90,7 +90,6 @@ fn an_agreement_that_the_members_return_overtook_does_not_count_in_its_next_abse
 /// The target wakes to the agreement, and to the member's heartbeats behind it.
 #[test]
 fn a_target_that_pauses_as_the_member_returns_does_not_demote_it() {
-    baton_known_bug::known_bug!("T171" fails with "can't spare a node or rack");
     tell_of_one(|world| {
         rest(world)?;
         world.demote_after(Some(ms(4000)));

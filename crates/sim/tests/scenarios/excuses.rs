@@ -154,7 +154,6 @@ fn a_reboot_ends_though_the_longest_log_is_on_a_node_that_cannot_flush() {
 /// Node 2 last heard from node 1 just before that was emptied.
 #[test]
 fn a_new_target_keeps_a_voter_whose_new_disk_it_has_yet_to_hear_from() {
-    baton_known_bug::known_bug!("T127" fails with "a sound voter is removed");
     tell_of_one(|world| {
         let voter = |it: &World| {
             let mut members = it.state(LEAD)?.members.iter();

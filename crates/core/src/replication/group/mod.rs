@@ -38,6 +38,8 @@ pub struct Group {
     raft: Raft<Log>,
     /// As of the applied entry.
     pub members: Vec<Member>,
+    /// When it last learnt of a new one.
+    joined_at: Time,
     /// The last voter that was demoted in this run. Another with that role may be a copy that is being built.
     pub former_voter: Option<ReplicaId>,
     pub placed: [ShardId; REPLICAS],
@@ -109,6 +111,7 @@ impl Group {
             me: vote.me,
             raft,
             members,
+            joined_at: cx.now,
             former_voter: None,
             placed,
             applied,
@@ -265,6 +268,13 @@ impl Group {
 
     pub fn member(&self, id: ReplicaId) -> Option<&Member> {
         self.members.iter().find(|member| member.id == id)
+    }
+
+    /// Whether the member's shard has shown another disk, in a round trip that began after we knew of the member.
+    /// An older one may be of the disk that the member's has replaced.
+    pub fn has_lost_disk(&self, cx: &Context, member: &Member) -> bool {
+        cx.peers.has_other_disk(member)
+            && cx.peers.get(member.shard).is_some_and(|it| it.echoed() > self.joined_at)
     }
 
     pub fn shards(&self) -> Vec<ShardId> {
@@ -500,6 +510,9 @@ impl Group {
         // took us back, we would wait for its vote for ever.
         self.logged_at = cx.store.sync();
         let old = std::mem::replace(&mut self.members, members);
+        if self.members.iter().any(|new| old.iter().all(|it| it.id != new.id)) {
+            self.joined_at = cx.now;
+        }
         let is_demoted = |id| self.member(id).is_some_and(|it| !it.is_voter());
         let mut voters = old.iter().filter(|it| it.is_voter()).map(|it| it.id);
         self.former_voter = voters.find(|&id| is_demoted(id)).or(self.former_voter);

@@ -18,7 +18,7 @@ use crate::replication::group::Group;
 use crate::replication::reconfiguration::{Change, Configuration, after_joint, assert_safe_step};
 use crate::replication::renewal::Renewal;
 use crate::replication::{Fate, vacancy};
-use crate::tuning::ELECTION_TIME;
+use crate::tuning::{ELECTION_TIME, JITTER};
 
 #[derive(Default)]
 pub struct Reshaping {
@@ -36,7 +36,7 @@ pub struct Reshaping {
     applied_at: Position,
     /// Removed members. They are told once the rest know that their votes are no longer needed.
     removed: Vec<Member>,
-    demoter: Demoter,
+    pub demoter: Demoter,
     renewal: Renewal,
 }
 
@@ -69,9 +69,14 @@ impl Target {
     }
 
     /// The other survivor has long missed this voter too.
-    pub(super) fn handle_seconded(&mut self, absent: ReplicaId) {
+    pub(super) fn handle_seconded(
+        &mut self,
+        cx: &mut Context,
+        group: &mut Group,
+        absent: ReplicaId,
+    ) {
         self.reshaping.demoter.handle_seconded(absent);
-        self.reshaping.due = true;
+        group.wake_now(cx);
     }
 
     /// A follower hears this member, and asks whether we miss it.
@@ -185,6 +190,14 @@ impl Target {
             return;
         }
         (self.reshaping.due, self.reshaping.weighed_at) = (false, cx.now);
+        // Its next round trip will tell, and that may change nothing else.
+        if group
+            .members
+            .iter()
+            .any(|it| cx.peers.has_other_disk(it) && !group.has_lost_disk(cx, it))
+        {
+            group.wake_after(cx, JITTER);
+        }
         let state = group.state(cx);
         // The log's word counts here, whichever votes the group is counting.
         if is_joint(&state.members) {

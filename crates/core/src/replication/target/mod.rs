@@ -216,7 +216,7 @@ impl Target {
         match envelope.body {
             Body::Confirmed { round } => self.followers.handle_confirmed(envelope.from, round),
             Body::Misses(member) => self.handle_sighting(cx, group, envelope.from, member),
-            Body::MissesToo(absent) => self.handle_seconded(absent),
+            Body::MissesToo(absent) => self.handle_seconded(cx, group, absent),
             Body::Renew => self.handle_renew(group, envelope.from),
             _ => {
                 if self.followers.handle_answer(cx, group, envelope) {
@@ -298,6 +298,7 @@ impl Target {
         self.retry_queries(cx, group);
         // A busy volume's alarm rings at nearly every heartbeat.
         let is_calm = self.followers.are_keeping_up() && group.is_as_placed();
+        self.reshaping.due |= self.reshaping.demoter.handle_alarm();
         self.reshaping.due |= !is_calm || cx.now - self.reshaping.weighed_at >= LASTING;
     }
 

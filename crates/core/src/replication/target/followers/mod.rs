@@ -475,7 +475,7 @@ impl Follower {
 
     pub fn condition(&self, cx: &Context, group: &Group) -> Condition {
         match cx.peers.reach(&self.member) {
-            _ if self.gone || cx.peers.has_lost_disk(&self.member) => Condition::Lost,
+            _ if self.gone || group.has_lost_disk(cx, &self.member) => Condition::Lost,
             None => Condition::Unreachable,
             Some(_) if self.repaired && self.follows_log(cx, group) => Condition::Current,
             Some(_) => Condition::CatchingUp,
