@@ -27,3 +27,5 @@ A field in the record while an update is unfinished. The `standby` commands of 0
 ## Tests
 
 `a_promotion_undoes_the_settings_of_an_unfinished_update`.
+
+For version 21, `a_promotion_undoes_the_settings_of_an_unfinished_update_at_version_21` is expected to fail.

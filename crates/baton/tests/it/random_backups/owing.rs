@@ -80,8 +80,8 @@ impl Owing {
         disks.map(|(name, _)| name.clone()).collect()
     }
 
-    fn pick(&mut self, is_attached: bool) -> Option<String> {
-        self.names(is_attached).into_iter().choose(&mut self.rng)
+    fn a_former_disk(&mut self) -> Option<String> {
+        self.names(false).into_iter().choose(&mut self.rng)
     }
 
     /// If none runs, this starts a new VM of the same name.
@@ -92,7 +92,7 @@ impl Owing {
     }
 
     fn plug_in_a_former_disk(&mut self) {
-        self.pick(false).into_iter().for_each(|name| self.plug_in(name));
+        self.a_former_disk().into_iter().for_each(|name| self.plug_in(name));
     }
 
     fn plug_in(&mut self, name: String) {
@@ -114,7 +114,10 @@ impl Owing {
     }
 
     fn unplug(&mut self) {
-        if let Some(name) = self.pick(true).filter(|_| self.names(true).len() > 1) {
+        let vm = self.site.api().get(&format!("attachments/{VM}"));
+        let volumes = if vm.status == 404 { Vec::new() } else { vm.ok::<Attachment>().volumes };
+        // The first stays until the VM stops.
+        if let Some(name) = volumes.into_iter().skip(1).choose(&mut self.rng) {
             self.write();
             self.run(&format!("attachment remove-disk {VM} {name}"));
             self.disks.get_mut(&name).unwrap().is_attached = false;
@@ -130,7 +133,7 @@ impl Owing {
     }
 
     fn lose_a_disk(&mut self) {
-        let Some(name) = self.pick(false) else { return };
+        let Some(name) = self.a_former_disk() else { return };
         self.disks.remove(&name);
         match self.rng.random() {
             true => self.run(&format!("volume delete {name}")),
@@ -139,7 +142,7 @@ impl Owing {
     }
 
     fn salvage(&mut self) {
-        let Some(name) = self.pick(false) else { return };
+        let Some(name) = self.a_former_disk() else { return };
         let is_healthy = || self.site.api().volume(&name).health == VolumeHealth::Healthy;
         wait_until("it had its copies", is_healthy);
         kill(&self.site.cluster, &["n1", "n2"]);

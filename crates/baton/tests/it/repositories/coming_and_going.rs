@@ -168,7 +168,17 @@ fn a_standby_that_has_given_a_disk_up_and_is_getting_it_back_can_be_promoted() {
 /// W1544.
 #[test]
 fn a_promotion_undoes_the_settings_of_an_unfinished_update() {
-    let pair = Pair::new();
+    check_that_settings_are_undone(Pair::new());
+}
+
+/// W1544.
+#[test]
+fn a_promotion_undoes_the_settings_of_an_unfinished_update_at_version_21() {
+    baton_known_bug::known_bug!("W1544" fails with "it has the undone settings");
+    check_that_settings_are_undone(at_version_21());
+}
+
+fn check_that_settings_are_undone(pair: Pair) {
     pair.update(1);
     let before = pair.second.api.volume("disk");
     pair.first.baton("volume limit disk --iops 100").ok();
@@ -177,7 +187,8 @@ fn a_promotion_undoes_the_settings_of_an_unfinished_update() {
     assert_ne!(pair.second.api.volume("disk").limits, before.limits);
     pair.run("standby promote vm").ok();
     let after = pair.second.api.volume("disk");
-    assert_eq!((after.limits, after.follows), (before.limits, before.follows));
+    let [before, after] = [before, after].map(|it| (it.limits, it.follows));
+    assert_eq!(after, before, "it has the undone settings");
 }
 
 /// A follower whose update has written everything. Its next call is held for as long as this lives.
