@@ -42,6 +42,9 @@ It does not stop a command within its copying, damage the repository, use a buck
 Each volume's newest backups must stay, as must another cluster's under a default, and all must verify. On 0.4.0 each of the first six seeds fails within 20 steps: three on data that was swept (L900), two on a backup that a worker pruned, and one on a write under the bare path.
 With L903 or L904 alone put back, three and four of five seeds fail within the usual 12 steps.
 
+[A third kind](../crates/baton/tests/it/random_backups/owing.rs) is about what the default schedule owes. Disks are plugged in, unplugged, deleted, given away and salvaged, the VM stops, its name passes on, and the catalog is rebuilt. Now and then a worker runs, and prunes.
+Each detached volume's last write must then be in a backup, and the newest must have all of a running VM's disks. With 20 steps, 6 of the first 12 seeds fail on a build from before [each volume was owed a backup](what-a-volume-is-owed.md). The first 30 pass after it, in 7 to 40 s each.
+
 ## What went wrong
 
 - Stops were first drawn among all calls, most of which only read. One seed in four then failed on 0.3.0.

@@ -29,6 +29,7 @@ const KEEPING_STEPS: usize = 12;
 const KEEPING_SEEDS: [u64; 1] = [6];
 
 const OWING_STEPS: usize = 20;
+/// It fails on a build that owes backups only to whole VMs.
 const OWING_SEEDS: [u64; 1] = [1];
 
 fn seeds(usual: &[u64]) -> Vec<u64> {
