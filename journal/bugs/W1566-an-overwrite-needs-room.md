@@ -1,0 +1,25 @@
+# W1566: an overwrite gets ENOSPC
+
+## Status
+
+Open, with no known fix.
+
+## Who found it
+
+An independent reader of the promises, among what the guides admitted.
+
+## How it showed
+
+It is what [W397](W397-a-burst-exhausts-the-followers.md) leaves.
+
+## Cause
+
+A write must be flushed on two nodes. One with only its logs' reserve, or one that never had the block, has nowhere to keep it.
+
+## Fix
+
+None was built. Success on one copy breaks P1. The reserve is what lets trims commit, and only they can make room. Holding the write would hold it for good.
+
+## Tests
+
+None yet.
