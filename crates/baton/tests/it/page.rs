@@ -327,6 +327,29 @@ fn a_search_finds_new_volumes_keeps_the_focus_and_outlasts_an_outage() {
     ["n1", "n2"].iter().for_each(|it| cluster.process(it).resume().unwrap());
 }
 
+/// H1321.
+#[test]
+fn a_search_that_has_found_a_whole_page_outlasts_an_outage() {
+    let cluster = TestCluster::start();
+    let names = Vec::from_iter((0..10).map(|it| format!("db-{it}")));
+    cluster.api.vm("vm", "h1", &Vec::from_iter(names.iter().map(String::as_str)), GIB);
+    crate::control_edges::create(&cluster.api, "another");
+    let mut tab = Tab::open(&cluster, "another");
+    tab.wait_for("#volumes", "another");
+    tab.submit("#find-volumes", "db-");
+    tab.wait_for("#volumes", "db-9");
+
+    ["n1", "n2"].iter().for_each(|it| cluster.process(it).pause().unwrap());
+    // A search is made afresh only now and then, so this sees both ways of asking.
+    let end = std::time::Instant::now() + std::time::Duration::from_secs(12);
+    wait_until("it had shown the outage for a while", || {
+        let shown = tab.text("#volumes");
+        assert!(shown.contains("db-9"), "{shown}");
+        shown.matches("unavailable").count() == 10 && std::time::Instant::now() > end
+    });
+    ["n1", "n2"].iter().for_each(|it| cluster.process(it).resume().unwrap());
+}
+
 /// W951.
 #[test]
 fn the_page_keeps_a_selection_through_an_outage_and_says_what_it_does_not_know() {
