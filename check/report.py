@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 from .judge import promises
 from .judge.aims import caught_trims
-from .judge.service import stalls
+from .judge.service import stalls, waits_behind_roomless_writes
 from .judge.snapshots import races
 from .judge.targets import target_changes
 from .judge.turns import CHANGES, Turns
@@ -35,6 +35,7 @@ class Tally:
                                 else "absent" for call in record["given_up"])
         self.viewings = Counter([f"{viewing.way}s" for viewing in record["viewing"]]
                                 + ["bitmaps"] * len(record["bitmap"]))
+        self.behind_roomless = waits_behind_roomless_writes(record, turns)
         self.waits = [(io.start, io.end, wait) for io, wait in stalls(record, turns) if wait > 0.1]
 
 
@@ -69,7 +70,12 @@ def report(record, tallies, violations):
         print(f"VIOLATED {len(cases)} times: {promise}" if cases else f"Held: {promise}")
         for evidence in cases[:EXAMPLES]:
             print(f"  {evidence}")
-    print("\nFAILED" if violations else "\nPASSED: no promise was broken")
+    if known := total("behind_roomless", []):
+        print(f"VIOLATED {len(known)} times, by the open bug T1560: reads and trims go on without room")
+        for evidence in known[:EXAMPLES]:
+            print(f"  {evidence}")
+    passed = "PASSED, but for an open bug" if known else "PASSED: no promise was broken"
+    print("\nFAILED" if violations else f"\n{passed}")
 
 
 def _report_faults(record, waits):

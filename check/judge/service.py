@@ -9,7 +9,7 @@ from types import SimpleNamespace
 from .data import Best
 from .promises import (COMPLETE, MOVES_END, ONE_OWNER, ONE_TARGET, RECOVERY,
                        TEN_SECONDS, ZONES, show)
-from .turns import CHANGES, Turn
+from .turns import CHANGES, Turn, Turns
 
 LIMIT_S = 10
 BACKLOG_SECTORS = 4096  # 2 MiB
@@ -35,7 +35,16 @@ def violations(record, turns):
     yield from _completeness(record)
 
 
-def stalls(record, turns):
+def waits_behind_roomless_writes(record: dict[str, Entries], turns: Turns) -> list[str]:
+    """The open bug T1560: reads and trims that were late only for their place in a vhost-user-blk queue."""
+    if not record["no_room"]:
+        return []
+    both = zip(stalls(record, turns), stalls(record, turns, excuses_order=False))
+    return [f"{show(io)} waited {whole:.1f} s" for (io, wait), (_, whole) in both
+            if wait <= LIMIT_S < whole]
+
+
+def stalls(record, turns, excuses_order=True):
     """Yields (request, how long it waited while it had a majority and a running agent)."""
     outages = {turn.host: [outage for outage in record["outage"] + record["cut_off"]
                            if outage.host in (None, turn.host)] for turn in turns}
@@ -48,12 +57,16 @@ def stalls(record, turns):
              for turn in turns if turn.held_by}
     for io in record["io"]:
         turn, held = turns.of(io), holds.get((io.vm, io.turn), [])
-        # An export that has been fenced needn't come back, and a vhost-user-blk one doesn't answer.
-        needs_no_answer = io.op == "connect" or turn.is_vhost and io.result == "closed"
-        end = min(io.end, turn.may_be_fenced) if needs_no_answer else io.end
+        # An export that has been fenced needn't come back.
+        end = min(io.end, turn.may_be_fenced) if io.op == "connect" else io.end
         its_changes = changes[io.vm, io.turn]
         held = [it for it in held if it.end > io.start and _is_held(io, turn, its_changes)]
-        if turn.is_vhost:
+        if turn.is_vhost and io.result == "closed":
+            # It gets no answer once it is fenced. Only a fault can long delay the news of that.
+            end = min(end, turn.fenced, turn.abort_done)
+            held += [SimpleNamespace(start=max(it.start, turn.may_be_fenced), end=it.end)
+                     for it in record["fault"] + record["outage"] if it.end > turn.may_be_fenced]
+        if turn.is_vhost and (excuses_order or io.op in ("write", "zero")):
             held += [it for it in record["no_room"] if it.end > io.start and it.start < end
                      and any(change.op != "trim" for change in _ahead(io, its_changes))]
         yield io, _time_outside(io.start, end, outages[turn.host] + held)

@@ -12,6 +12,8 @@ from pathlib import Path
 from check import judge, payload, record
 from check.__main__ import passes
 from check.judge import aims, promises
+from check.judge.service import waits_behind_roomless_writes
+from check.judge.turns import Turns
 from check.payload import GARBAGE, ZEROS
 
 
@@ -122,6 +124,15 @@ class Queues(Story):
         self.call("switch", 12, 13)
         self.expect()
 
+    def test_a_request_is_served_while_its_destinations_write_is_held(self):
+        self.add("turn", vm="vm", turn=1, host="h2", style="held_live", held_by="h1", is_vhost=True)
+        self.io("write", 3, 21, turn=1)
+        self.call("switch", 20, 21)
+        self.io("write", 11.5, 30, "closed")
+        self.expect()
+        self.io("write", 4, 30, "closed")
+        self.expect(promises.TEN_SECONDS)
+
     def test_a_fenced_guest_gets_no_error(self):
         self.call("switch", 3, 4)
         self.io("write", 5, 6, "EIO")
@@ -139,6 +150,8 @@ class Queues(Story):
         self.io("write", 3.5, 21, first=8)
         self.read(4, 21, self.first)
         self.expect()
+        entries = record.by_kind(self.entries)
+        self.assertEqual(len(waits_behind_roomless_writes(entries, Turns(entries))), 2)
         self.io("write", 4, 31, first=8)
         self.expect(promises.TEN_SECONDS)
 

@@ -333,8 +333,8 @@ fn a_guest_that_resets_its_disk_and_migrates_reads_what_its_stalled_write_leaves
     assert!(first == 2, "it has changed under the guest");
 }
 
-#[test]
-fn a_write_that_lacks_room_waits_until_there_is_some() {
+/// Returns how many writes it has made in queue 0, of which some wait for room that `hog` has taken.
+fn hold_a_write_for_room() -> (TestCluster, Vm, u64) {
     let cluster =
         TestCluster::with(Cluster { capacity_bytes: Some(256 * MIB), ..Cluster::default() });
     let mut vm = Vm::boot(&attach(&cluster, "db"));
@@ -356,6 +356,28 @@ fn a_write_that_lacks_room_waits_until_there_is_some() {
             .lines()
             .any(|it| it.contains("ENOSPC") && !it.ends_with(" 0") && !it.starts_with('#'))
     });
+    (cluster, vm, writes)
+}
+
+#[test]
+fn a_read_goes_on_behind_a_write_that_lacks_room() {
+    baton_known_bug::known_bug!("T1560" fails with "the read has waited");
+    let (_cluster, mut vm, _) = hold_a_write_for_room();
+    for cookie in 0..4 {
+        let (offset, data) = (DISK_BYTES - (1 + cookie) * MIB, &[5; 64 * 1024]);
+        vm.guest.submit(1, cookie, Request::Write { offset, data });
+    }
+    vm.guest.submit(1, u64::MAX, Request::Read { offset: DISK_BYTES / 2, length: 4096 });
+    let began = std::time::Instant::now();
+    wait_until("the read was answered", || {
+        assert!(began.elapsed().as_secs() < 10, "the read has waited for 10 s");
+        vm.guest.poll(1).is_some_and(|it| it.cookie == u64::MAX)
+    });
+}
+
+#[test]
+fn a_write_that_lacks_room_waits_until_there_is_some() {
+    let (cluster, mut vm, writes) = hold_a_write_for_room();
     // W945. Each try is quick, and the guest's wait is not.
     wait_until("its wait was shown", || {
         let top = cluster.api.get("top").body["volumes"].clone();
