@@ -74,6 +74,7 @@ pub enum Bug {
     WitnessesAreIgnored,
     DemotionNotJoint,
     VoteReturnsUnasked,
+    DemotesEarly,
 }
 
 #[cfg(not(feature = "planted-bugs"))]

@@ -37,7 +37,7 @@ pub use fleet::Fleet;
 pub use guest::{Load, VOLUME_BLOCKS, Verb};
 pub use hypervisor::Source;
 pub use layout::Layout;
-pub use network::Pid;
+pub use network::{Pid, Sockets};
 pub use node::{Bay, Drives, Machine, SimStore};
 pub use trace::Trace;
 pub use traffic::{Kind, Traffic};

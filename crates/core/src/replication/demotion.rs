@@ -115,7 +115,8 @@ impl Demoter {
 }
 
 fn is_overdue(cx: &Context, group: &Group, voter: &Member) -> bool {
-    would_demote(cx, group, voter, cx.absences.demote_after())
+    let span = cx.absences.demote_after();
+    would_demote(cx, group, voter, if Bug::DemotesEarly.is_planted() { span * 2 / 3 } else { span })
 }
 
 /// Whether the member has been of no use for `span`, and the volume would gain by its demotion.

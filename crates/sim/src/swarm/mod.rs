@@ -37,6 +37,7 @@ use self::siblings::SiblingActs;
 use self::snapshots::SnapshotActs;
 use crate::check::{Promise, Verdict, Violation};
 use crate::dice::{Dice, ms, us};
+use crate::network::Sockets;
 use crate::{Backup, Kind, Layout, Load, Pid, Shape, Trace, Upkeep, VOLUME_BLOCKS, Work, World};
 
 /// The moments at which a fault may lie in wait.
@@ -191,6 +192,9 @@ impl Swarm {
             world.keep_up(Some(choose_upkeep(&mut dice)));
         }
         let demotion_acts = DemotionActs::new(seed, if clusters == Clusters::Any { 30 } else { 0 });
+        if seed % 2 == 1 {
+            world.use_sockets(Sockets::WithLanes);
+        }
         world.expel_lost_voters();
         world.demote_after(demotion_acts.as_ref().map(|it| it.after));
         let sibling_acts = SiblingActs::new(seed, clusters == Clusters::Any, &mut world);

@@ -10,8 +10,11 @@ use baton_proto::{Member, MemberRole, Message, Stamp, VolumeCopy, VolumeId};
 use super::World;
 use super::finish::REPAIR;
 use crate::check::{Causes, Verdict};
-use crate::dice::ms;
+use crate::dice::{Dice, ms};
 use crate::network::Pid;
+
+/// The chance in each tick, which makes a mean of half a second.
+const HEARS_PERCENT: u64 = 4;
 
 impl World {
     /// `None` is the time that real nodes have, which few faults here outlast.
@@ -126,10 +129,24 @@ impl World {
         self.run_for(ms(4500))
     }
 
+    /// A node that starts in the place of an expelled one has its id here, so all forget that at once.
     pub(super) fn set_expelled(&mut self, node: Option<Pid>) {
-        self.losses.expelled = node;
-        let id = node.map(|it| self.layout.shard_of(it).node);
-        self.nodes.iter_mut().for_each(|node| node.configure(|it| it.expelled = id));
+        if std::mem::replace(&mut self.losses.expelled, node) != node {
+            self.nodes.iter_mut().for_each(|node| node.configure(|it| it.expelled = None));
+        }
+    }
+
+    /// Called at each tick. A node learns of an expulsion in its own time, while it reaches the controller.
+    pub(super) fn spread_expulsion(&mut self) {
+        let Some(expelled) = self.losses.expelled else { return };
+        let id = self.layout.shard_of(expelled).node;
+        let mut dice = Dice::new(self.now.0);
+        for node in self.node_pids() {
+            if dice.percent(HEARS_PERCENT) && self.network.are_in_touch(node, self.controller_pid())
+            {
+                self.nodes[node].configure(|it| it.expelled = Some(id));
+            }
+        }
     }
 
     pub(super) fn tell_of_expulsion(&mut self, shard: Pid, message: &Message) {

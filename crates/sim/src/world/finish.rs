@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_core::store::prelude::*;
 use baton_proto::limits::IO_BLOCKS_MAX;
-use baton_proto::{Blocks, Time, VolumeId};
+use baton_proto::{Blocks, VolumeId};
 
 use super::{Fault, World};
 use crate::check::{Operation, Promise, Verdict, Violation, require};
@@ -211,26 +211,25 @@ impl World {
         for volume in self.volumes() {
             self.request(Verb::Write, volume, 0..BLOCK_SECTORS);
         }
+        // A guest sends them in its next turn.
+        let deadline = healed_at + PROGRESS;
+        self.run_until(deadline - self.now, Self::has_sent_requests)?;
         let asked_at = self.now;
         let is_done = |w: &Self| w.waiting_since().is_none_or(|since| since > asked_at);
         let may_be_parked = |w: &Self| {
             let mut guests = w.hosts.iter().flat_map(|host| host.guests.values());
             !roomless.is_empty()
-                && w.waiting_since() > Some(Time(0))
+                && w.has_sent_requests()
                 && guests.all(|it| {
                     it.oldest_request_but_changes_of(roomless).is_none_or(|since| since > asked_at)
                 })
         };
-        let left = PROGRESS - (asked_at - healed_at).min(PROGRESS);
+        let left = deadline - asked_at;
         self.demand(left, "a request is unanswered", |w| is_done(w) || may_be_parked(w))?;
         if is_done(self) {
             return Ok(());
         }
-        self.demand(
-            healed_at + PROGRESS + PARKED_MAX - self.now,
-            "a request is unanswered",
-            is_done,
-        )
+        self.demand(deadline + PARKED_MAX - self.now, "a request is unanswered", is_done)
     }
 
     pub(super) fn demand_repair(&mut self) -> Verdict {

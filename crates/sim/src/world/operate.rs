@@ -303,6 +303,11 @@ impl World {
         self.logbook.latencies.replace(Vec::new()).unwrap_or_default()
     }
 
+    /// Whether the guests have sent all that they were told to.
+    pub fn has_sent_requests(&self) -> bool {
+        self.waiting_since() != Some(Time(0))
+    }
+
     /// When the oldest unanswered request was made.
     pub fn waiting_since(&self) -> Option<Time> {
         self.hosts

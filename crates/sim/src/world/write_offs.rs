@@ -51,11 +51,12 @@ impl World {
         }
     }
 
-    /// The nodes that wait to start answer at once. Only the way back takes time.
+    /// Called as the controller gets a report. The nodes that it reaches, and that wait to start, answer at once.
     pub(super) fn relay_questions(&mut self, asker: Pid, message: &Message) {
         let Message::Admin(AdminMessage::Report(report)) = message else { return };
         let Some(shard) = self.shard(asker).filter(|_| report.in_doubt.count > 0) else { return };
-        let answers = Vec::from_iter(self.node_pids().flat_map(|node| {
+        let is_reached = |&node: &Pid| self.network.is_clear(node, self.controller_pid());
+        let answers = Vec::from_iter(self.node_pids().filter(is_reached).flat_map(|node| {
             let questions = shard.open_questions(self.layout.shard_of(node).node, VolumeId(0));
             self.node(node).transcripts().answer(questions)
         }));

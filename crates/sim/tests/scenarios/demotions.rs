@@ -57,6 +57,13 @@ fn absences_of_under_twenty_seconds_change_no_members_however_many_there_are() {
 }
 
 #[test]
+#[should_panic = "can't spare a node or rack"]
+fn a_demotion_after_twenty_seconds_is_caught() {
+    Bug::plant_in_thread(Some(Bug::DemotesEarly));
+    tell_of_one(|world| demote(world, ms(40_000)));
+}
+
+#[test]
 fn one_broken_link_costs_no_vote() {
     tell_of_one(|world| {
         rest(world)?;

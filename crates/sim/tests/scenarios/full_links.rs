@@ -1,7 +1,7 @@
 //! Every node's link is offered several times what it carries, and then a volume needs a new target or owner.
 
 use baton_proto::Epoch;
-use baton_sim::{Fault, Verb};
+use baton_sim::{Fault, Sockets, Verb};
 use baton_store::Config;
 
 use super::saturation::MB;
@@ -33,6 +33,7 @@ fn full_cluster() -> Verdict<World> {
     let vms = (0..90).map(|vm| vec![[0, 1, 2].map(|node| (vm + node) % NODES)]).collect();
     let shape = Shape { nodes: NODES, hosts: 4, vms, size_blocks: VOLUME_BLOCKS / 2, ..shape() };
     let mut world = World::with_store(Dice::new(1), &shape, &Config::default(), Trace::default())?;
+    world.use_sockets(Sockets::WithLanes);
     world.wait_until_attached()?;
     world.run_for(ms(1500))?;
     for to in world.node_pids() {
@@ -69,6 +70,18 @@ fn new_targets_are_elected_and_ready_ahead_of_the_data() -> Verdict {
     assert!(ready < ms(5000), "the last was ready after {ready:?}");
     drain(&mut world, FOREVER)?;
     world.finish().map(drop)
+}
+
+#[test]
+fn no_write_outlasts_the_promise_when_a_target_dies_on_full_links() -> Verdict {
+    baton_known_bug::known_bug!("T984" fails with "a request waited for");
+    let mut world = full_cluster()?;
+    assert!(world.take_longest_stall() < ms(10_000), "the links alone need too long");
+    world.inflict(Fault::Kill(TARGET), FOREVER);
+    let end = world.now() + ms(17_000);
+    write_until(&mut world, |it| it.now() >= end)?;
+    assert_stall(&mut world, ms(10_000));
+    Ok(())
 }
 
 #[test]

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use baton_proto::Time;
-use baton_sim::{Ailments, Fault, Kind, Verb};
+use baton_sim::{Ailments, Fault, Kind, Sockets, Verb};
 use baton_store::Config;
 
 use super::*;
@@ -155,7 +155,12 @@ fn nodes_that_are_all_starved_by_turns_keep_their_targets() -> Verdict {
 
 /// Returns the rack too.
 fn lose_a_rack_when_starved_and_lossy(seed: u64) -> Verdict<(Fleet, Vec<Pid>)> {
+    lose_a_rack_with(Sockets::InOrder, seed)
+}
+
+fn lose_a_rack_with(sockets: Sockets, seed: u64) -> Verdict<(Fleet, Vec<Pid>)> {
     let mut fleet = Fleet::new(seed)?;
+    fleet.world.use_sockets(sockets);
     (0..NODES + HOSTS).for_each(|machine| fleet.spoil_links(machine, ms(8), 4));
     fleet.spoil_links(NODES, ms(200), 4);
     fleet.world.inflict(Fault::Uplink { from: NODES, bytes_per_s: 5_000_000 }, FOREVER);
@@ -391,4 +396,15 @@ fn a_glitch_of_every_host_in_a_fleet_that_is_short_of_cpu_only_slows_it() -> Ver
         fleet.assert_only_slowed(&[]);
         Ok(())
     })
+}
+
+#[test]
+#[ignore]
+fn sweep_rack() -> Verdict {
+    let seed = std::env::var("SEED").unwrap().parse().unwrap();
+    let sockets =
+        if std::env::var("TR").unwrap() == "u" { Sockets::Unbuffered } else { Sockets::InOrder };
+    let (fleet, rack) = lose_a_rack_with(sockets, seed)?;
+    println!("WAIT {:?} {}", fleet.longest_wait, fleet.needless_changes(&rack));
+    Ok(())
 }
