@@ -443,7 +443,11 @@ impl Election {
         // It doubles with each epoch, for the delays that no peer reports.
         let doubling = 2u32.saturating_pow(self.candidacies.saturating_sub(1));
         let allowance = ELECTION_TIME.saturating_mul(doubling).min(STALL_MAX);
-        group.reaches_majority(cx, |peer| cx.now - self.requested_at < allowance + queue_time(peer))
+        // A stuck flush grows for as long as we wait, so it would never be overdue.
+        group.reaches_majority(cx, |peer| {
+            flush(peer.health()) < STUCK_AFTER
+                && cx.now - self.requested_at < allowance + queue_time(peer)
+        })
     }
 
     /// Decides whether a pre-vote goes on to the Raft library, which may then grant it.

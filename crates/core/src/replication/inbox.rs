@@ -154,6 +154,14 @@ impl Replica {
                 | Body::VoteReply { round: Round::PreVote, committed, .. },
                 None,
             ) if group.learn_members(cx, committed) => {}
+            // The library refuses a stale request only if it is a pre-vote. Without that news of
+            // the later epoch, the candidate would go on waiting for votes.
+            (Body::VoteRequest(request), _)
+                if epoch < group.epoch() && request.round == Round::Vote =>
+            {
+                let body = Body::VoteRequest(VoteRequest { round: Round::PreVote, ..request });
+                group.receive(cx, Envelope { body, ..envelope });
+            }
             (Body::VoteRequest(request), _) if !may_back(group, from, request) => {}
             (body @ Body::VoteRequest(request), _) => {
                 let envelope = Envelope { body, ..envelope };

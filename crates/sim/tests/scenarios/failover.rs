@@ -208,3 +208,21 @@ fn a_deposed_target_does_not_wait_for_an_election_that_needs_a_stuck_voter() {
         drain(world, ms(5300))
     });
 }
+
+/// H1502. Each of the other two is a candidate in turn, backed by one whose vote is never flushed.
+#[test]
+fn two_sound_replicas_elect_a_target_after_each_has_stood_with_a_hung_one() {
+    tell_in(&Shape { vms: vec![vec![[0, 1, 2]]], ..shape() }, |world| {
+        let hung = baton_sim::Ailments { is_hung: true, ..Default::default() };
+        world.inflict(Fault::Disk(2, hung), FOREVER);
+        world.run_for(ms(4000))?;
+        world.inflict(Fault::Kill(TARGET), ms(2000));
+        world.run_for(ms(1500))?;
+        world.partition(&[1], &[TARGET, 2], ms(3600));
+        world.run_for(ms(3500))?;
+        world.inflict(Fault::Kill(TARGET), ms(1));
+        world.run_for(ms(100))?;
+        world.request(baton_sim::Verb::Write, LEAD, 0..8);
+        drain(world, ms(5000))
+    });
+}
