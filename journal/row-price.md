@@ -21,6 +21,7 @@ These are by reckoning. A row of loose blocks takes [about 24 bytes](packed-inde
 
 [`RowPrice`](../crates/store/src/space/row_price.rs) allows a row for each 128 bytes of the machine's memory, or of its control group's limit.
 A node counts the greater of its data and its rows' price, and a volume says the greater of its own. So volumes add up to no less than their node.
+Before version 22 a row counts as 64 KiB, so that [a rollback finds room](bugs/W1501-a-rollback-fills-the-nodes.md).
 Rows that hold no data keep [their price](what-trims-cost.md).
 
 ## What is left

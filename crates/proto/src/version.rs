@@ -86,6 +86,8 @@ impl Version {
     pub const USED_SLOTS: Self = Self(22);
     /// A member can be told that the roster does not list its key.
     pub const UNLISTED_KEYS: Self = Self(22);
+    /// A row of the index counts as less than a unit while memory is ample.
+    pub const ROW_PRICES: Self = Self(22);
 }
 
 thread_local! {

@@ -311,7 +311,7 @@ impl<D: Device> Replayed<D> {
             );
         }
         for (Self { lease, index, references, config, .. }, _) in &mut shards {
-            let price = RowPrice::new(config, lease.outlook().capacity_units);
+            let price = RowPrice::new(config, lease.outlook().capacity_units, lease.version());
             lease.tell(least_demand(index, references.image_size, lease.geometry(), price));
         }
         let last_old = shards.iter().rev().find(|(it, _)| !it.is_new);

@@ -1154,7 +1154,7 @@ impl<Q: Queue> Engine<Q> {
     }
 
     pub fn row_price(&self) -> RowPrice {
-        RowPrice::new(&self.config, self.lease.outlook().capacity_units)
+        RowPrice::new(&self.config, self.lease.outlook().capacity_units, self.lease.version())
     }
 
     /// Logs whatever the index still expects to find in a unit whose direct write has failed.

@@ -2,6 +2,8 @@
 //!
 //! The ledger, the reservations and the sizes that volumes report all use this one price.
 
+use baton_proto::Version;
+
 use crate::Config;
 use crate::layout::UNIT_BYTES;
 
@@ -14,9 +16,11 @@ const MEMORY_PER_ROW: u64 = 128;
 pub struct RowPrice(u64);
 
 impl RowPrice {
-    pub fn new(config: &Config, capacity_units: u64) -> Self {
+    pub fn new(config: &Config, capacity_units: u64, version: Version) -> Self {
         let (rows, unit) = (config.memory_bytes / MEMORY_PER_ROW, UNIT_BYTES as u64);
-        Self(if rows <= capacity_units { unit } else { capacity_units * unit / rows })
+        // An earlier release charges a unit, and must have room for all that we take.
+        let is_dear = rows <= capacity_units || version < Version::ROW_PRICES;
+        Self(if is_dear { unit } else { capacity_units * unit / rows })
     }
 
     /// Buried rows hold nothing that would bound their number, so each always counts as a unit.

@@ -1,7 +1,7 @@
 //! What a node counts as used, against what its volumes say that they take.
 
 use baton_core::store::prelude::*;
-use baton_proto::{Blocks, Outcome, Record, SnapshotId, Take, VolumeId, Writer};
+use baton_proto::{Blocks, Outcome, Record, SnapshotId, Take, Version, VolumeId, Writer};
 use baton_store::Config;
 
 use crate::rig::{Rig, entry, payload, writer};
@@ -14,7 +14,10 @@ const CAPACITY_BYTES: u64 = 1024 * MIB;
 
 /// One block of each extent is written before each snapshot.
 fn with_snapshots(snapshots: u64, memory_bytes: u64) -> Rig {
-    let config = Config { memory_bytes, ..Config::default() };
+    with_snapshots_in(Config { memory_bytes, ..Config::default() }, snapshots)
+}
+
+fn with_snapshots_in(config: Config, snapshots: u64) -> Rig {
     let (mut rig, mut sequence) =
         (Rig::open(vec![block_device(CAPACITY_BYTES)], config).unwrap(), 0);
     rig.create(VOLUME);
@@ -74,4 +77,16 @@ fn a_volume_says_what_it_takes_on_a_node_with_less_memory_than_its_target() {
     let said = with_snapshots(64, 1024 * MIB).store.footprint_bytes(VOLUME);
     let used = with_snapshots(64, MIB).pool.status().used_bytes;
     assert!(used <= said + MIB, "the follower counts more: {used} against {said}");
+}
+
+/// W1501.
+#[test]
+fn rows_count_as_an_earlier_release_counts_them_until_the_cluster_is_finalised() {
+    let version_if_new = Version(Version::ROW_PRICES.0 - 1);
+    let config = Config { memory_bytes: 1024 * MIB, version_if_new, ..Config::default() };
+    let mut rig = with_snapshots_in(config, 64);
+    assert_eq!(rig.pool.status().used_bytes, 64 * u64::from(EXTENTS) * 64 * 1024);
+    rig.pool.raise_version(Version::ROW_PRICES);
+    rig.rest(10);
+    assert!(rig.pool.status().used_bytes < 16 * MIB);
 }
