@@ -2,11 +2,11 @@
 
 ## Status
 
-Open, and not traced.
+Fixed.
 
 ## Who found it
 
-The test suite, once, on a machine with a load of about 90. Ten later runs passed.
+The test suite, once, on a machine with a load of about 90.
 
 ## How it showed
 
@@ -14,8 +14,16 @@ Two nodes of three were paused. The list took over 4 s to come, so the page show
 
 ## Cause
 
-Unknown. Since [W951](W951-the-live-page-is-out-of-date.md) a change of health refreshes every panel at once, and those requests may queue for the browser's six connections.
+In an outage each call for volumes waits 2.5 s for their targets. A search asked about each of its finds in a call of its own, a refresh left the last one's calls running, and a browser has six connections.
 
-## Test
+## Fix
 
-`a_search_finds_new_volumes_keeps_the_focus_and_outlasts_an_outage`, which has no mark.
+A refresh aborts the one that it replaces. If the calls for a search's finds take half a second, they are aborted too, and one search replaces them. No call waits in the browser's cache.
+
+## What it cost
+
+A page that is half a second from its controller repeats its whole search at each poll.
+
+## Tests
+
+`a_search_that_has_found_a_whole_page_outlasts_an_outage` fails without the fix.

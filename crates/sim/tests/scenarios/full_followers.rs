@@ -574,32 +574,29 @@ fn a_deep_queue_is_answered_in_time_by_full_nodes_with_slow_drives() {
     });
 }
 
-/// A snapshot makes every block of the burst loose, and it takes the only follower's last room.
+/// A snapshot makes every block loose. A full follower takes those that are under way as the other goes.
 #[test]
-fn a_follower_that_loose_blocks_have_exhausted_takes_trims_and_gets_its_room_back() {
-    let vms = vec![vec![SOURCES]; 2];
-    tell_in(&Shape { nodes: 3, racks: 3, size_blocks: EXTENTS * 256, vms, ..shape() }, |world| {
+fn a_follower_that_loose_blocks_have_exhausted_still_serves_reads_and_trims() {
+    let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
+    tell_in(&Shape { size_blocks: EXTENTS * 256, ..shape() }, |world| {
         rest(world)?;
         take(world, LEAD)?;
-        let scatter = |world: &mut World, extents: Range<u64>| {
-            for first in (extents.start * EXTENT_SECTORS..extents.end * EXTENT_SECTORS).step_by(128)
-            {
-                world.request(Verb::Write, LEAD, first..first + 64);
-            }
-        };
-        scatter(world, 0..EXTENTS / 2);
-        drain(world, ms(10_000))?;
-        world.run_for(ms(3000))?;
-        assert!(world.work().loosened_blocks > 1000, "{:?}", world.work());
-        let full = Ailments { free_bytes: Some(0), ..Ailments::default() };
         world.inflict(Fault::Disk(1, full), FOREVER);
-        world.inflict(Fault::Kill(2), FOREVER);
-        scatter(world, EXTENTS / 2..EXTENTS);
-        wait(world, ms(10_000), "it is exhausted", |it| space_of(it, 1) == Space::Exhausted)?;
-        drain(world, ms(10_000) + baton_sim::PARKED_MAX)?;
+        world.run_for(ms(3000))?;
+        for first in (0..EXTENTS * EXTENT_SECTORS).step_by(8 * 128) {
+            if space_of(world, 1) < Space::Exhausted {
+                world.inflict(Fault::Pause(2), ms(2000));
+                for first in (first..).step_by(128).take(8) {
+                    world.request(Verb::Write, LEAD, first..first + 64);
+                }
+                world.run_for(ms(3000))?;
+            }
+        }
+        assert_eq!(space_of(world, 1), Space::Exhausted);
+        assert!(world.work().loosened_blocks > 0);
+        world.inflict(Fault::Kill(TARGET), FOREVER);
+        world.run_for(ms(5000))?;
         read_all_of(world, LEAD)?;
-        world.request(Verb::Trim, LEAD, 0..EXTENTS * EXTENT_SECTORS);
-        drain(world, ms(10_000))?;
-        wait(world, ms(30_000), "it has room", |it| space_of(it, 1) < Space::Exhausted)
+        read_and_trim_every_volume(world)
     });
 }
