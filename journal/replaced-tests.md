@@ -1753,7 +1753,6 @@ Each was seen to pass. None was tried against a planted bug, and nobody else has
 
 | Test | What it lets through |
 | --- | --- |
-| The simulator's network, in `sim/src/network.rs` | [Urgent messages](urgent-messages.md) pass data from the first instant, behind only the lag, 25 ms and 64 KiB. Real sockets need two inspections, keep up to 50 ms and 256 KiB, and can't pass a switch's queue. So it eases the older scenarios with a `Bottleneck` or an `Uplink` more than the product does. |
 | `snapshots_hold_through_deletions…` | It now also asks what a snapshot holds before it rests. That may exceed what is freed by 64 KiB for each block promoted meanwhile, where the old test allowed nothing. The product does [overstate it](bugs/H1220-a-test-races-with-promotions.md) for that moment. |
 
 ## One chooser of targets
@@ -1775,3 +1774,17 @@ Nobody else has read these yet.
 | `join_after_a_successor_at_the_same_address`, in `replaced_machines.rs` | Its last `join` named an address that was not in the machine's config, and that was [ignored](bugs/W943-a-repeated-join-ignores-its-options.md). It now names the config's. Its two tests assert what they did. |
 | `a_salvage_brings_back_no_snapshot_or_export…` | It waits for two snapshots [before it takes a third](bugs/H1460-a-test-counts-snapshots-by-an-old-report.md), and then for three. |
 | The rule of `check/` that targets don't flap | Any handover was excused if the controller had logged some move of that volume. It must now match an earlier order to leave that very node, and for load to go to that very node. Still only one is excused. A change may now cost only three epochs, and faults that had no limit have one on handovers that nobody ordered. `nothing` and `hover-at-full` are new faults. | Not reviewed yet. |
+## Judges that are strict again
+
+| Check | What it does now | Review |
+| --- | --- | --- |
+| The simulator's demand for progress | Its last writes were sent a moment after the time by which it picked them, so none was waited for. They must now end within the same 10 s. | Not yet reviewed. |
+| `drain`, in the scenarios | Likewise, it waits for a request that a busy host has taken up late. | Not yet reviewed. |
+| The judge of demotions | A target must have missed the voter for the whole 30 s. The other survivor still needs half, which is the product's rule. `a_demotion_after_twenty_seconds_is_caught` plants the bug. | Not yet reviewed. |
+| Expulsions and relayed questions | Each node hears of an expulsion in its own time, and only while it reaches the controller. A report counts only once the controller has it, and its questions pass no cut. | Not yet reviewed. |
+| The simulator's network | Nothing passes anything behind a full link, as before [urgent messages](urgent-messages.md), but in `full_links` and in odd seeds. Those keep the usual 25 ms and 64 KiB. With a socket's worst, 50 ms and 256 KiB, the two stories of `full_links` miss their limits: 0.68 s against 0.5, and 5.15 s against 5. | Not yet reviewed. |
+| The network from before 51eddf64 | It is kept as `Sockets::Unbuffered`. T260's story passes on it with the four seeds that it had then. | Not yet reviewed. |
+| `check/`, on a vhost-user-blk request that is never answered | Its wait counted only until a fence was possible. It now counts until the fence is certain, faults aside. | Not yet reviewed. |
+| `check/`, on waits for room | A write may wait for as long as room is lacking, where NBD gets ENOSPC. A read or trim behind it is reported as the open bug [T1560](bugs/T1560-reads-wait-behind-a-write-that-lacks-room.md), which does not fail the run. | Not yet reviewed. |
+| Keys under mixed controllers | `keys_that_are_replaced_under_mixed_controllers…` has the story that 063b5032 dropped, from the last release, with a deletion through each controller. | Not yet reviewed. |
+| An exhausted follower with loose blocks | `a_follower_that_loose_blocks_have_exhausted…` has the case that 76c53661 and f1f0f88d left out. | Not yet reviewed. |

@@ -33,3 +33,5 @@ No CPU that could be measured, and no change on the wire. A full link takes more
 
 The two scenarios in [`full_links.rs`](../../crates/sim/tests/scenarios/full_links.rs) take 14.7 and 3.7 s if nothing passes, and 3.6 and 0.25 s now.
 [`urgency.rs`](../../crates/net/src/tests/urgency.rs) checks the order, and a real socket. The case is [`kill_on_full_links`](../../crates/baton/tests/cases/kill_on_full_links.sh).
+
+`no_write_outlasts_the_promise_when_a_target_dies_on_full_links` is expected to fail. There the links alone need 8 s, and a write waits for 15.6 s after the kill.

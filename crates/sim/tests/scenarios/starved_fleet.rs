@@ -199,6 +199,15 @@ fn nor_does_one_in_a_seed_that_has_failed() -> Verdict {
     })
 }
 
+#[test]
+fn nor_does_one_if_sockets_hold_nothing_for_a_starved_node() -> Verdict {
+    (0..4).try_for_each(|seed| {
+        let (mut fleet, rack) = lose_a_rack_with(Sockets::Unbuffered, seed)?;
+        fleet.assert_only_slowed(&rack);
+        Ok(())
+    })
+}
+
 /// About one seed in two hundred has the bad luck.
 #[test]
 fn the_unluckiest_write_keeps_the_promise_when_a_starved_and_lossy_fleet_loses_a_rack() -> Verdict {
@@ -396,15 +405,4 @@ fn a_glitch_of_every_host_in_a_fleet_that_is_short_of_cpu_only_slows_it() -> Ver
         fleet.assert_only_slowed(&[]);
         Ok(())
     })
-}
-
-#[test]
-#[ignore]
-fn sweep_rack() -> Verdict {
-    let seed = std::env::var("SEED").unwrap().parse().unwrap();
-    let sockets =
-        if std::env::var("TR").unwrap() == "u" { Sockets::Unbuffered } else { Sockets::InOrder };
-    let (fleet, rack) = lose_a_rack_with(sockets, seed)?;
-    println!("WAIT {:?} {}", fleet.longest_wait, fleet.needless_changes(&rack));
-    Ok(())
 }
