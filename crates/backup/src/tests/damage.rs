@@ -356,6 +356,19 @@ async fn a_large_vms_backup_restores_though_a_pack_has_rotted_unnoticed() {
 }
 
 #[tokio::test]
+async fn so_does_one_whose_packs_have_rotted_beyond_their_parity() {
+    known_bug!("L233" fails with "it was built on rot");
+    let (folder, mut disk) = (Folder::new().await, Model::default());
+    disk.write(0..8 * 1024);
+    let parent = as_if_large(disk.back_up(&folder.vm, None).await.unwrap());
+    for pack in 0..8 {
+        folder.spoil(&parent, pack, true).await;
+    }
+    let next = disk.back_up(&folder.vm, Some(&parent)).await.unwrap();
+    assert!(restore(&folder.vm, next.id).await.is_ok(), "it was built on rot");
+}
+
+#[tokio::test]
 async fn a_scratch_disk_that_has_a_new_name_at_each_boot_keeps_no_backups() {
     known_bug!("H301" fails with "nothing expires");
     let vm = open(Arc::new(InMemory::new()), None).await.unwrap();

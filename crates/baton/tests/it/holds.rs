@@ -138,6 +138,18 @@ fn a_paused_agent_drops_a_write_whose_client_disconnected_before_finish() {
     assert_eq!(first_byte_after_a_later_write(&uri), 1);
 }
 
+#[test]
+fn an_agent_that_is_paused_across_finish_finishes_a_write_whose_client_left_after_that() {
+    baton_known_bug::known_bug!("W237" fails with "the write was dropped");
+    let cluster = TestCluster::start();
+    let (client, uri) = held_client(&cluster);
+    cluster.process("h2").pause().unwrap();
+    cluster.api.step("move", "finish").ok::<Migration>();
+    write_and_leave(client);
+    cluster.process("h2").resume().unwrap();
+    assert_eq!(first_byte_after_a_later_write(&uri), 2, "the write was dropped");
+}
+
 /// W237. The agent has had no write, and so has not asked the log.
 #[test]
 fn an_agent_that_is_paused_once_finish_has_answered_finishes_a_write_whose_client_then_leaves() {

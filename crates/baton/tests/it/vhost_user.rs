@@ -233,6 +233,21 @@ fn a_connection_and_its_requests_outlive_a_crash_and_a_restart_of_the_agent() {
     assert!(!vm.is_closed());
 }
 
+#[test]
+fn a_fenced_guests_write_is_answered() {
+    known_bug!("H1563" fails with "the write has waited");
+    let cluster = TestCluster::start();
+    let mut source = Vm::boot(&attach(&cluster, "db"));
+    cluster.api.begin_held("move", "db", "h2");
+    cluster.api.step("move", "switch").ok::<Migration>();
+    source.submit_write(1, 0, 8);
+    let began = std::time::Instant::now();
+    wait_until("the write was answered", || {
+        assert!(began.elapsed().as_secs() < 10, "the write has waited for 10 s");
+        source.guest.poll(0).is_some()
+    });
+}
+
 /// L235.
 #[test]
 fn a_held_write_is_handed_back_at_once_and_ends_with_its_guest() {

@@ -809,7 +809,13 @@ mod tests {
     /// W294
     #[tokio::test(flavor = "multi_thread")]
     async fn a_beginning_that_arrives_after_another_migration_was_aborted_does_nothing() {
-        begin_late_after_an_abort().await;
+        begin_late_after_an_abort(api::Attachment::meant_to_migrate).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_late_beginning_does_nothing_without_a_revision_either() {
+        baton_known_bug::known_bug!("W294" fails with "the late call was carried out");
+        begin_late_after_an_abort(|it| Meant::generation(it.generation)).await;
     }
 
     /// H146
@@ -855,7 +861,7 @@ mod tests {
         assert_eq!(rig.members.lock().stray_devices, [], "it is left waiting");
     }
 
-    async fn begin_late_after_an_abort() {
+    async fn begin_late_after_an_abort(meant: fn(&api::Attachment) -> Meant) {
         let rig = Rig::new().await;
         rig.add_volume("disk").await;
         let (name, host, volumes) = ("vm".into(), "h1".into(), vec!["disk".into()]);
@@ -864,7 +870,7 @@ mod tests {
             .attachments
             .attach(&api::NewAttachment { name, host, volumes, ..Default::default() })
             .await;
-        let intent = Intent::new(seen.unwrap().meant_to_migrate(), Caller::new(|| true));
+        let intent = Intent::new(meant(&seen.unwrap()), Caller::new(|| true));
         begin(&rig).await.unwrap();
         rig.calls.migrations.wish("m", Wish::Abort).await.unwrap();
         let (id, attachment, to) = ("late".into(), "vm".into(), "h2".into());

@@ -600,3 +600,30 @@ fn a_follower_that_loose_blocks_have_exhausted_still_serves_reads_and_trims() {
         read_and_trim_every_volume(world)
     });
 }
+
+#[test]
+fn a_write_beside_one_full_node_gets_no_error_while_two_replicas_have_room() {
+    baton_known_bug::known_bug!("W319" fails with "two replicas had room");
+    tell(|world| {
+        let full = Ailments { free_bytes: Some(1 << 20), ..Ailments::default() };
+        world.inflict(Fault::Disk(1, full), FOREVER);
+        world.run_for(ms(2000))?;
+        world.inflict(Fault::Pause(2), ms(40_000));
+        world.request(Verb::Write, LEAD, 0..3 * EXTENT_SECTORS);
+        world.run_for(ms(40_000))?;
+        assert_eq!(world.refused_for_space(), 0, "two replicas had room");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_full_follower_that_is_behind_takes_overwrites_of_blocks_that_it_has_missed() {
+    baton_known_bug::known_bug!("W1566" fails with "an overwrite was refused");
+    tell_in(&Shape { size_blocks: EXTENTS * 256, ..shape() }, |world| {
+        fall_behind_and_lose(world, 2, false)?;
+        world.request(Verb::Write, LEAD, 8 * EXTENT_SECTORS + 1536..8 * EXTENT_SECTORS + 1544);
+        drain(world, ms(10_000) + baton_sim::PARKED_MAX)?;
+        assert_eq!(world.refused_for_space(), 0, "an overwrite was refused");
+        Ok(())
+    });
+}

@@ -7,7 +7,7 @@ use super::*;
 const SECOND: VolumeId = VolumeId(2);
 
 /// Leaves the source paused, and the destination running. The controller is dead.
-fn copy_guest(world: &mut World) -> Verdict {
+pub fn copy_guest(world: &mut World) -> Verdict {
     assert!(world.begin_held(0, DESTINATION));
     world.run_for(ms(1500))?;
     world.inflict(Fault::Kill(CONTROLLER), FOREVER);
@@ -17,7 +17,7 @@ fn copy_guest(world: &mut World) -> Verdict {
     Ok(())
 }
 
-fn assert_switches(world: &mut World, within: Duration) -> Verdict {
+pub fn assert_switches(world: &mut World, within: Duration) -> Verdict {
     world.write_at(world.held().to, SECOND);
     wait(world, within, "the destination has written", |world| world.held().has_switched())?;
     world.end_held(End::Finish);

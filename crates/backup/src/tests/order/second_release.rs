@@ -131,3 +131,19 @@ async fn a_name_that_two_clusters_have_backed_up_under_any_releases_is_in_doubt(
     }
     assert!(answers > 400, "only {answers} of 2200 were answered");
 }
+
+/// Both VMs' first backups have one run and the same data, and one of those is pruned.
+#[tokio::test]
+async fn two_vms_from_one_image_are_in_doubt_though_pruning_has_left_no_sign_of_that() {
+    baton_known_bug::known_bug!("W555" fails with "the name stands for one of two VMs");
+    let (vm, mut guests, mut firsts) = (new_vm().await, ["a", "b"].map(Guest::new), Vec::new());
+    for (date, guest) in (1..).zip(&mut guests) {
+        let kept = Kept { run: Some([1; 8]), ..Kept::default() };
+        drop(Hold::take_over(&vm, write::HOLDER, &kept, &[]).await.unwrap());
+        firsts.push(guest.back_up(&vm, Some(Release::Second), date, true).await);
+    }
+    guests[1].model.write([DISK_BLOCKS - 1]);
+    guests[1].back_up(&vm, Some(Release::Second), 3, false).await;
+    vm.delete(firsts[1]).await.unwrap();
+    assert!(newest(&vm).await.is_err(), "the name stands for one of two VMs");
+}
