@@ -22,4 +22,4 @@ None was built. The only refusal that virtio has is an I/O error, which reaches 
 
 ## Tests
 
-None yet.
+`a_fenced_guests_write_is_answered` is expected to fail.

@@ -22,4 +22,4 @@ None was built. To keep the room for the filling would give guests ENOSPC for th
 
 ## Tests
 
-None yet.
+`a_revert_ends_on_full_nodes_though_the_volume_has_a_later_snapshot` is expected to fail.

@@ -74,3 +74,7 @@ and votes, transfers, salvages and messages from before the reboot showed no gap
 among cuts, hung drives and restarts. With `reboot-is-trusted` planted, 44 of 4,000 failed. That generator was not kept.
 
 One more edge was found by reading, and is [L35](L35-a-stale-bookmark.md): a bookmark is stale if its disk has since been run without it.
+
+## What is left
+
+That breaks a promise, so it is [a known issue](../promises-settled.md) with no known fix. `a_write_outlasts_both_of_its_disks_going_back` is expected to fail.

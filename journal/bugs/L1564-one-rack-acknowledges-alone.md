@@ -22,4 +22,4 @@ None was built. A quorum that needs both racks would stop every such volume at t
 
 ## Tests
 
-None yet.
+`a_write_is_in_both_racks_of_a_volume_that_has_only_two` is expected to fail.

@@ -24,3 +24,7 @@ and `rot_is_mended_and_a_restore_that_accepts_loss_keeps_the_rest`, with real pr
 
 In two folders, one of them keyed, 1,163 bits were flipped in packs, pages, parity and manifests, over 106 rounds. Each round ran a backup, a `verify` and two prunings at once. No command failed, each restore was exact, and no parity was left behind.
 With one pack cut short and another given the wrong parity, `restore` and `verify` exited with 2. `--accept-data-loss` gave zeros in just the ranges that it listed, and the next backup was whole. No bucket was tried.
+
+## What is left
+
+That breaks a promise, so it is [a known issue](../promises-settled.md) with no known fix. `so_does_one_whose_packs_have_rotted_beyond_their_parity` is expected to fail.

@@ -22,4 +22,4 @@ None is possible without trusting flushes: [L1](L1-old-disks.md) has the argumen
 
 ## Tests
 
-None yet.
+`a_reboot_beside_a_node_that_has_just_gone_stalls_nothing_for_long` is expected to fail.

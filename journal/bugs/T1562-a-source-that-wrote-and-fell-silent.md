@@ -22,4 +22,4 @@ None is possible in Baton: the two cases give it the same requests, and lifting 
 
 ## Tests
 
-None yet.
+`a_busy_guest_goes_on_though_its_source_dies_as_it_leaves` is expected to fail.

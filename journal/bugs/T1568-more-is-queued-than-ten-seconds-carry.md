@@ -22,4 +22,4 @@ None is possible. To refuse the excess would give guests errors, and to read it 
 
 ## Tests
 
-None yet.
+`writes_end_in_time_however_slow_the_drives` is expected to fail.

@@ -22,4 +22,4 @@ None was built. Once the target's write is acknowledged, the source's memory is 
 
 ## Tests
 
-None yet.
+The Kubernetes suite's `test_a_source_that_has_lost_its_disks…` shows it, and that the stale guest gets no further. It has no mark.

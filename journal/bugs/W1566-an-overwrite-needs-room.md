@@ -22,4 +22,4 @@ None was built. Success on one copy breaks P1. The reserve is what lets trims co
 
 ## Tests
 
-None yet.
+`a_full_follower_that_is_behind_takes_overwrites_of_blocks_that_it_has_missed` is expected to fail.

@@ -39,3 +39,7 @@ The client talks only to the agent, so the logs and the catalog are the same in 
 ## Cost
 
 Each of those calls takes one more round trip, and a flush of the agent's folder.
+
+## What is left
+
+That breaks a promise, so it is [a known issue](../promises-settled.md) with no known fix. `an_agent_that_is_paused_across_finish…` is expected to fail.

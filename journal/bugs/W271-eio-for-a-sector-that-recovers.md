@@ -58,3 +58,7 @@ It holds for one sector, but not for its own test, in which the drive fails ever
 ## What a tester found
 
 On real processes, drives failed every read for 42 s, or gave other bytes each time. Reads waited, and were then right: with the fault on all three nodes, on the only good copy, and on a clone's source. A drive that read as zeros gave EIO at once, which was W601.
+
+## What is left
+
+That breaks a promise, so it is [a known issue](../promises-settled.md) with no known fix. `a_read_waits_for_sectors_that_read_right_again_later` is expected to fail.

@@ -35,3 +35,7 @@ What was left at those versions has ended, since [no member serves at them](../o
 ## The limit
 
 A call with no guard [can't be told from a new one](../attacks-on-limits.md), so that is a [limit](../../docs/LIMITS.md#answers). `a_late_call_without_its_guard_acts_on_whatever_has_the_name` shows it.
+
+## What is left
+
+That breaks a promise, so it is [a known issue](../promises-settled.md) with no known fix. `a_late_beginning_does_nothing_without_a_revision_either` is expected to fail.

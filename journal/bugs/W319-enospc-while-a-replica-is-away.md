@@ -41,3 +41,7 @@ A host's writes also land in order, so a held write holds its trims, which alone
 
 Beside a full node, the other two were killed by turns for up to 9 s, under 200,000 requests, with snapshots, reverts and restarted agents. None got ENOSPC, and every sector read right. Without the fix, ENOSPC came within a minute.
 The argument about a long absence [stood](../attacks-on-limits.md).
+
+## What is left
+
+That breaks a promise, so it is [a known issue](../promises-settled.md) with no known fix. `a_write_beside_one_full_node_gets_no_error_while_two_replicas_have_room` is expected to fail.

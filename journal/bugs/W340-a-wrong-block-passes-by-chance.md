@@ -26,3 +26,7 @@ Each also runs at version 20, and demands that the store is fooled there.
 Two clusters went from 0.3.0 to version 21 under 650,000 scattered requests, with snapshots, clones, reverts, crashes and emptied nodes. Every sector read right, with each node down in turn. No drive was damaged in those runs.
 Eight more were finalised under load, while one, two or all of their nodes and controller were killed again and again. A million requests read right.
 In a ninth a node ended with no word in its log, most likely by a stray kill of the tester's own scripts. Its seed then passed twice, shielded from those.
+
+## What is left
+
+The last chance is [a known issue](../promises-settled.md) with no known fix. No test can show it, since two blocks with one sum take about 2^32 tries to find.

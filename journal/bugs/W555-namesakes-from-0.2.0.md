@@ -40,3 +40,7 @@ That leaves two VMs from one image with such a run, once pruning has deleted eac
 ## What a tester found
 
 Two clusters of 0.2.0 each made three backups of one name, from one image. A restore by name was refused. The first fix still gave the asking cluster its own namesake, with exit 0, and that exemption has gone.
+
+## What is left
+
+That breaks a promise, so it is [a known issue](../promises-settled.md) with no known fix. `two_vms_from_one_image_are_in_doubt_though_pruning…` is expected to fail.

@@ -1,7 +1,7 @@
 //! Promises that are broken, and that no known cure can keep without breaking another.
 
 use baton_known_bug::known_bug;
-use baton_sim::{Ailments, Fault, Source, Verb};
+use baton_sim::{Fault, Source, Verb};
 
 use super::saturation::{MB, limit_disks};
 use super::*;
@@ -30,7 +30,7 @@ fn write_without_node_2_and_then(world: &mut World, lose: impl Fn(&mut World)) -
 
 #[test]
 fn a_write_outlasts_both_of_its_disks_going_back() {
-    known_bug!("L1" fails with "XXX");
+    known_bug!("L1" fails with "in place of write");
     tell_in(&one_volume(), |world| {
         rest(world)?;
         let backups = [TARGET, 1].map(|node| world.back_up(node).expect("it has reported"));
@@ -58,13 +58,12 @@ fn a_write_is_in_both_racks_of_a_volume_that_has_only_two() {
 
 #[test]
 fn a_read_waits_for_sectors_that_read_right_again_later() {
-    known_bug!("W271" fails with "XXX");
+    known_bug!("W271" fails with "no replica has a good copy");
     tell_in(&one_volume(), |world| {
         ask(world, Verb::Write)?;
         world.set_load(Load::IDLE);
         world.run_for(ms(8000))?;
-        let bad = Ailments { garbled_reads_percent: 100, spares_label: true, ..Default::default() };
-        (0..3).for_each(|node| world.inflict(Fault::Disk(node, bad), ms(50_000)));
+        (0..3).for_each(|node| world.feign_rot(node, ms(50_000)));
         world.request(Verb::Read, LEAD, BLOCK);
         world.run_for(ms(50_000))?;
         drain(world, P4)
