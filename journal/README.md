@@ -214,6 +214,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [The checks of release 0.3.0](release-0.3.0.md), and what its fixes cost.
 - [The limits that 0.2.0 admitted](admitted-limits.md): each one fixed, gone, argued or open.
 - [Attacks on the arguments that no fix is possible](attacks-on-limits.md): which stood.
+- [Two designs that would each end four old hangs](two-models-of-old-hangs.md): what their models show.
 - [The weaker promises and the contradictions of 0.4.0](promises-settled.md): how each was settled.
 - [Seeded stories of backups](backup-stories.md), on two real clusters.
 - [Strict judges](strict-judges.md): the simulator excuses only what a proof requires.

@@ -25,3 +25,7 @@ Two cures were considered, and neither was built:
 
 `writes_that_overfill_both_followers_are_answered_though_all_nodes_reboot_at_once` is expected to fail.
 Since [W397](W397-a-burst-exhausts-the-followers.md)'s fix the write is withdrawn at the next heartbeat, so the same story passes with a reboot after 900 ms.
+
+## A redesign
+
+One [was modelled, and not built](../two-models-of-old-hangs.md).

@@ -21,3 +21,7 @@ None was built. To drop the write could lose a confirmed one. The full follower 
 
 `writes_that_overfill_a_lone_follower_are_answered_though_the_target_restarts_at_once` is expected to fail.
 Since [W397](W397-a-burst-exhausts-the-followers.md)'s fix the write is withdrawn at the next heartbeat, so the same story passes with a restart after 900 ms.
+
+## A redesign
+
+One [was modelled, and not built](../two-models-of-old-hangs.md).

@@ -20,3 +20,7 @@ None was built. The one that lacks the blocks could be spared until that write i
 ## Tests
 
 `overwrites_take_no_room_on_a_full_follower_beside_another_that_is_behind_and_has_them` is expected to fail.
+
+## A redesign
+
+One [was modelled, and not built](../two-models-of-old-hangs.md).

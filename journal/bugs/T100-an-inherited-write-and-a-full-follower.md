@@ -33,3 +33,7 @@ To keep room for all that can be in flight was considered, and not built. Nothin
 ## Cost
 
 No format or message has changed. At a change of target, an exhausted node may take the writes that were then in flight.
+
+## A redesign
+
+One [was modelled, and not built](../two-models-of-old-hangs.md).

@@ -18,3 +18,7 @@ The same holds if the longest log is a frozen member's, and a learner has it too
 ## Test
 
 `a_reboot_ends_though_the_longest_log_is_on_a_node_that_cannot_flush` is expected to fail.
+
+## A redesign
+
+One [was modelled, and not built](../two-models-of-old-hangs.md).

@@ -26,3 +26,7 @@ Another way out of a doubt, which must hold when those others have rebooted too.
 
 `a_destination_that_reboots_as_it_gets_its_vote_waits_for_no_dead_voter` is expected to fail.
 `a_destination_that_reboots_as_it_gets_its_vote_goes_on_at_an_operators_word` shows the remedy.
+
+## A redesign
+
+One [was modelled, and not built](../two-models-of-old-hangs.md).

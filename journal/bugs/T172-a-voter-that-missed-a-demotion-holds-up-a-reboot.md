@@ -25,3 +25,7 @@ Neither was tried, since a mistake there [loses writes](L1-old-disks.md).
 
 `a_reboot_waits_for_no_demoted_source_though_a_voter_has_missed_the_demotion` is expected to fail. `a_reboot_waits_for_no_demoted_source` passes, with no voter behind.
 `a_reboot_beside_a_voter_that_has_missed_a_demotion_ends_with_the_source_or_an_operators_word` shows both remedies.
+
+## A redesign
+
+One [was modelled, and not built](../two-models-of-old-hangs.md).

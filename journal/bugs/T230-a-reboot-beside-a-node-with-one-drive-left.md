@@ -20,3 +20,7 @@ None was built. A shard that can't flush could answer as [a node that can't star
 ## Tests
 
 `a_reboot_waits_for_no_write_off_beside_a_node_that_has_one_drive_left` is expected to fail.
+
+## A redesign
+
+One [was modelled, and not built](../two-models-of-old-hangs.md).
