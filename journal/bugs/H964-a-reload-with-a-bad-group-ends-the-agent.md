@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,15 @@ An independent tester.
 
 The successor sets the sockets' group only after the `exec`, when there is no way back (`host/src/handover/successor.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+When the successor is asked whether it can take over, it gives a file of its own to that group. If the kernel refuses, so does it, and the agent goes on.
+It is not asked that before `systemctl restart`, which may give it other groups.
 
-Do all that can fail before the `exec`.
+## What it cost
 
-## Test
+Nothing.
 
-The case [`restart_with_another_group`](../../crates/baton/tests/cases/restart_with_another_group.sh) is expected to fail.
+## Tests
+
+The case [`restart_with_another_group`](../../crates/baton/tests/cases/restart_with_another_group.sh).

@@ -71,7 +71,7 @@ cases! {
     #[ignore = "needs QEMU 10"] paused_guest_arrives_torn {}
     #[ignore = "a guest"] restart_forgets_the_hooks_note {}
     #[ignore = "a guest"] libvirt_dies_as_the_guest_leaves {}
-    #[ignore = "needs root"] restart_with_another_group { known_bug!("H964" fails with "has ended the agent"); }
+    #[ignore = "needs root"] restart_with_another_group {}
     #[ignore = "a heavy load"] finish_gives_up_under_load {}
     #[ignore = "slow"] export_outlives_detach { known_bug!("H966" fails with "the export stayed open"); }
     #[ignore = "needs Kubernetes"] killed_plug_in_spoils_claim { known_bug!("H967" fails with "can't be mounted any more"); }

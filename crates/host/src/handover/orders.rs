@@ -55,7 +55,7 @@ impl Orders {
     ) -> io::Result<Self> {
         let ((sender, orders), successor, version) =
             (mpsc::channel(), successor.clone(), version.clone());
-        let ask = move || successor.ask(version.get());
+        let ask = move |starts_afresh| successor.ask(version.get(), starts_afresh);
         let give = move |order| drop(sender.send(order).map(|()| wake()));
         let is_stopping = Arc::<AtomicBool>::default();
         if baton_daemon::is_under_systemd() {
@@ -63,7 +63,7 @@ impl Orders {
             let (mut signals, ask, give) = (Signals::new([SIGTERM])?, ask.clone(), give.clone());
             thread::Builder::new().name("stop".to_owned()).spawn(move || {
                 signals.forever().next();
-                if let Err(reason) = ask() {
+                if let Err(reason) = ask(true) {
                     warn!(reason, "stopping with no handover");
                     process::exit(0);
                 }
@@ -76,7 +76,7 @@ impl Orders {
         };
         match with_socket_path(data, bind) {
             Ok(listener) => {
-                let listen = move || take_calls(&listener, ask, give);
+                let listen = move || take_calls(&listener, || ask(false), give);
                 thread::Builder::new().name("restart".to_owned()).spawn(listen)?;
             }
             // The disk may be full, and the VMs must be served all the same.

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::io::{self, Write};
 use std::net::IpAddr;
 use std::os::fd::AsFd;
+use std::os::unix::fs::fchown;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -13,6 +14,7 @@ use std::{env, thread};
 
 use baton_net::Credentials;
 use baton_proto::Version;
+use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 
 use super::{FORMAT, Parcel};
@@ -22,6 +24,9 @@ use crate::{Config, Error};
 pub const ASK_FLAG: &str = "can-take-over";
 /// With this one, its stdin is a parcel. A build that knows of none refuses both flags.
 pub const TAKE_OVER_FLAG: &str = "take-over";
+
+/// Set for a question if systemd would start the successor, which may then have other groups than this process.
+const FRESH_START_VARIABLE: &str = "BATON_STARTS_AFRESH";
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(10);
 
@@ -69,10 +74,10 @@ impl Successor {
     }
 
     /// Fails with the reason why it can't take over in a cluster at this version. It waits for the answer.
-    pub fn ask(&self, version: Version) -> Result<(), String> {
+    pub fn ask(&self, version: Version, starts_afresh: bool) -> Result<(), String> {
         let question = Question { format: FORMAT, version, fixed: self.fixed.clone() };
         let program = self.program.display();
-        match self.run_to_ask(&question) {
+        match self.run_to_ask(&question, starts_afresh) {
             Ok(None) => Ok(()),
             Ok(Some(reason)) if reason.contains(ASK_FLAG) => {
                 Err(format!("{program} is of a release that can't take over"))
@@ -96,11 +101,12 @@ impl Successor {
     }
 
     /// Returns its reason, if it refuses.
-    fn run_to_ask(&self, question: &Question) -> io::Result<Option<String>> {
+    fn run_to_ask(&self, question: &Question, starts_afresh: bool) -> io::Result<Option<String>> {
         let (stdin, mut asker) = io::pipe()?;
         asker.write_all(&serde_json::to_vec(question)?)?;
         drop(asker);
         let mut command = self.command(ASK_FLAG);
+        command.envs(starts_afresh.then_some((FRESH_START_VARIABLE, "1")));
         let mut child =
             command.stdin(stdin).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
         let deadline = Instant::now() + ANSWER_TIME_MAX;
@@ -139,9 +145,19 @@ pub fn answer_predecessor(config: &Config) -> Result<(), Error> {
     } else if fixed != ours {
         let keys = "`name`, `address`, `metrics_port`, `data`, `sockets` or `devices`";
         refuse(format!("the config has another cluster, {keys}"))
+    } else if env::var_os(FRESH_START_VARIABLE).is_none()
+        && let Err(error) = try_group(config.socket_group_id()?)
+    {
+        let advice = "add it to the unit's `SupplementaryGroups`, which takes a restart";
+        refuse(format!("it can't give sockets to `socket_group` ({error}): {advice}"))
     } else {
         Ok(())
     }
+}
+
+/// Has the kernel say whether this process may give a file of its own to the group.
+fn try_group(group: Option<u32>) -> io::Result<()> {
+    fchown(memfd_create("baton-trial", MemfdFlags::CLOEXEC)?, None, group)
 }
 
 #[cfg(test)]
