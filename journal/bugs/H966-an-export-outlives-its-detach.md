@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,15 @@ An agent was down as a detach began, and came back before that ended. Its fenced
 
 As in [H801](H801-a-restarted-source-keeps-its-export.md): the agent was given its exports before the detach was recorded, and is told again only at the next round.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+One function deletes an export's row, for a detach, an abort and a finish. It has the transaction tell the host again once its commit has been tried. A host that joins after that finds no row.
+That replaces the finish's own rule.
 
-Reconcile a host after any commit that drops one of its exports.
+## What it cost
 
-## Test
+One more command to the host for each export that ends. No call waits for it.
 
-The case [`export_outlives_detach`](../../crates/baton/tests/cases/export_outlives_detach.sh) is expected to fail.
+## Tests
+
+The case [`export_outlives_detach`](../../crates/baton/tests/cases/export_outlives_detach.sh).

@@ -9,8 +9,8 @@ use baton_proto::admin::{Command, CommandError, Done, Export};
 use baton_proto::{Grant, HostId, Identity, Party, Role, Version};
 
 use crate::attachments::last_writes::LastWrites;
-use crate::catalog::Catalog;
-use crate::catalog::rows::{Disk, Host};
+use crate::catalog::rows::{Disk, Exported, Host};
+use crate::catalog::{Catalog, Transaction};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::intent::Intent;
 use crate::members::{Fleet, Links, Registrar, Roster, Versions};
@@ -162,16 +162,19 @@ impl Hosts {
         self.command(HostId::named(host), command).await.map(drop)
     }
 
-    /// Waits for a live host only. Any other is reconciled when it is back. Returns whether it has answered.
-    pub async fn unexport(&self, grant: Grant) -> bool {
+    /// Waits for a live host only. Any other is reconciled when it is back.
+    pub async fn unexport(&self, grant: Grant) {
         unexport(&self.links, grant).await
     }
 
-    /// For a host that has missed that, once the catalog has dropped the export. If it came back sooner,
-    /// it was reconciled with the old row, and has kept the export.
-    pub fn unexport_again(&self, grant: Grant) {
+    /// Deletes the row of an export that its host has been told to close, and tells it again after the commit.
+    /// A host that has come back in between was reconciled with that row, and has kept the export.
+    pub fn forget_export(&self, transaction: &mut Transaction, grant: Grant, attachment: &str) {
+        transaction.delete(&Exported { grant, attachment: attachment.to_owned() });
         let links = self.links.clone();
-        tokio::spawn(async move { unexport(&links, grant).await });
+        transaction.after_commit(move || {
+            tokio::spawn(async move { unexport(&links, grant).await });
+        });
     }
 
     pub fn check_up(&self, host: HostId) -> Result<()> {
@@ -194,8 +197,8 @@ impl Hosts {
     }
 }
 
-async fn unexport(links: &Links, grant: Grant) -> bool {
+async fn unexport(links: &Links, grant: Grant) {
     let command = Command::Unexport { generation: grant.generation };
     let answer = links.command_if_alive(Party::Host(grant.host), command);
-    matches!(tokio::time::timeout(UNEXPORT_TIMEOUT, answer).await, Ok(Some(_)))
+    tokio::time::timeout(UNEXPORT_TIMEOUT, answer).await.ok();
 }

@@ -73,7 +73,7 @@ cases! {
     #[ignore = "a guest"] libvirt_dies_as_the_guest_leaves {}
     #[ignore = "needs root"] restart_with_another_group {}
     #[ignore = "a heavy load"] finish_gives_up_under_load {}
-    #[ignore = "slow"] export_outlives_detach { known_bug!("H966" fails with "the export stayed open"); }
+    #[ignore = "slow"] export_outlives_detach {}
     #[ignore = "needs Kubernetes"] killed_plug_in_spoils_claim { known_bug!("H967" fails with "can't be mounted any more"); }
     #[ignore = "it waits for set times"] rebuild_blocks_a_promotion {}
     #[ignore = "slow"] rebuild_refused_after_fewer_cores {}

@@ -376,7 +376,7 @@ impl Disks {
         let fenced = tokio::join!(try_join_all(releases), join_all(unexports)).0?;
 
         for &grant in &over {
-            transaction.delete(&Exported { grant, attachment: attachment.name.clone() });
+            self.hosts.forget_export(transaction, grant, &attachment.name);
         }
         let is_vm = !is_aside && !baton_api::is_scaffolding(&attachment.name);
         let mut heirs = Vec::new();

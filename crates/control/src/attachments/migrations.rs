@@ -393,15 +393,13 @@ impl UnderWay<'_> {
         if self.migration.state == State::Switched && matches!(wish, Wish::Switch | Wish::Finish) {
             self.tell_destination().await;
         }
-        let mut maybe_open = Vec::new();
         if self.migration.state == State::Switched && wish == Wish::Finish {
-            maybe_open = self.detach_source().await?;
+            self.detach_source().await?;
         }
         if self.migration.state != before {
             self.transaction.put(&self.migration);
             self.transaction.commit().await?;
         }
-        maybe_open.into_iter().for_each(|grant| self.hosts.unexport_again(grant));
         let Migration { state, holds_writes, attachment, .. } = &self.migration;
         if *holds_writes
             && before == State::Open
@@ -596,16 +594,14 @@ impl UnderWay<'_> {
         }
     }
 
-    /// Returns the exports that the source has not said that it has closed.
-    async fn detach_source(&mut self) -> Result<Vec<Grant>> {
+    async fn detach_source(&mut self) -> Result<()> {
         let Migration { from, disks, .. } = &self.migration;
         let grants: Vec<_> = generations(disks).into_iter().map(|old| grant(from, old)).collect();
         let releases = release_source(self.targets, &self.migration, &self.volumes);
         let unexports: Vec<_> = grants.iter().map(|&grant| self.hosts.unexport(grant)).collect();
-        let (released, are_closed) = tokio::join!(releases, join_all(unexports));
-        released?;
+        tokio::join!(releases, join_all(unexports)).0?;
         self.record_end(State::Finished, &grants);
-        Ok(grants.into_iter().zip(are_closed).filter(|it| !it.1).map(|it| it.0).collect())
+        Ok(())
     }
 
     fn record_end(&mut self, state: State, over: &[Grant]) {
@@ -625,7 +621,7 @@ impl UnderWay<'_> {
         }
         self.transaction.put(&self.attachment);
         for &grant in over {
-            self.transaction.delete(&Exported { grant, attachment: self.attachment.name.clone() });
+            self.hosts.forget_export(&mut self.transaction, grant, &self.attachment.name);
         }
         self.transaction.delete(&Work::Migration.on(&self.migration.id));
         self.transaction.put(&Ended { at_ms: now_ms(), migration: self.migration.id.clone() });

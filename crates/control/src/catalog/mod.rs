@@ -224,6 +224,7 @@ impl Catalog {
             run: None,
             seen: BTreeMap::new(),
             writes: BTreeMap::new(),
+            after_commit: Vec::new(),
         }
     }
 }
@@ -238,6 +239,7 @@ pub struct Transaction {
     run: Option<u64>,
     seen: BTreeMap<String, Option<Value>>,
     writes: BTreeMap<String, Option<Value>>,
+    after_commit: Vec<Box<dyn FnOnce() + Send + Sync>>,
 }
 
 impl Transaction {
@@ -289,6 +291,11 @@ impl Transaction {
         self.writes.insert(path, None);
     }
 
+    /// The work is done once the next commit has been tried, since even one that fails may be in effect.
+    pub fn after_commit(&mut self, work: impl FnOnce() + Send + Sync + 'static) {
+        self.after_commit.push(Box::new(work));
+    }
+
     pub fn has_writes(&self) -> bool {
         !self.writes.is_empty()
     }
@@ -299,7 +306,9 @@ impl Transaction {
         let writes = std::mem::take(&mut self.writes);
         self.admit().await?;
         let swap = Swap { expected: self.seen.clone(), writes: writes.clone() };
-        if !self.catalog.backend.swap(swap).await? {
+        let is_done = self.catalog.backend.swap(swap).await;
+        self.after_commit.drain(..).for_each(|work| work());
+        if !is_done? {
             return Err(CatalogError::Contended);
         }
         for (path, value) in writes {
