@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,14 @@ An agent was down for 17 s under a libvirt guest, which paused. Once the agent w
 
 QEMU dials again after ever longer pauses, and the command makes only three quick tries (`baton/src/resumption.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+`host resume` keeps trying for 17 s, which is more than QEMU's longest pause. If QEMU says that a disk lacks room, it still stops after three tries. `status` names both causes.
 
-Keep trying for as long as QEMU may take, and name the real cause.
+## What it cost
 
-## Test
+A guest whose disks still fail for another reason is reported after about 18 s, and not 4.
 
-The case [`resume_fails_after_an_outage`](../../crates/baton/tests/cases/resume_fails_after_an_outage.sh) is expected to fail.
+## Tests
+
+The case [`resume_fails_after_an_outage`](../../crates/baton/tests/cases/resume_fails_after_an_outage.sh).

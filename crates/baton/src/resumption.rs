@@ -7,7 +7,7 @@ use baton_api::{Attachment, Client, socket_of};
 use futures_util::future::join_all;
 use serde::Serialize;
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::error::Error;
 use crate::output::{Output, Row, or_dash};
@@ -16,7 +16,9 @@ use crate::remote::Remote;
 
 /// QEMU's status for such a guest.
 const PAUSED: &str = "io-error";
-const TRIES_MAX: usize = 3;
+const TRIES_MIN: usize = 3;
+/// While it gets no answer, QEMU dials after ever longer pauses, of up to 16 s. No request cuts one short.
+const DIAL_PAUSE_MAX: Duration = Duration::from_secs(17);
 /// How long QEMU is given to fail a read and dial again.
 const DIAL_TIME: Duration = Duration::from_millis(100);
 /// A guest that has run for this long has had its failed requests answered.
@@ -129,7 +131,9 @@ async fn resume(mut guest: Monitor, vms: &[Attachment]) -> Result<Option<Outcome
 /// With no reconnect delay, QEMU dials a disk again only by failing a request, which would pause the guest
 /// once more. So each disk is first given reads to fail. They run in the background, and can't stop QEMU.
 async fn run_on(guest: &mut Monitor, devices: &[&str]) -> Result<bool, Error> {
-    for _ in 0..TRIES_MAX {
+    let (mut tries, dials_by) = (0, Instant::now() + DIAL_PAUSE_MAX);
+    loop {
+        let may_yet_dial = Instant::now() < dials_by;
         for _ in 0..2 {
             for device in devices {
                 let read =
@@ -146,8 +150,13 @@ async fn run_on(guest: &mut Monitor, devices: &[&str]) -> Result<bool, Error> {
         if guest.status().await? != PAUSED {
             return Ok(true);
         }
+        let disks = guest.ask("query-block", json!({})).await?;
+        let lacks_room = items(&disks).any(|disk| disk["io-status"] == "nospace");
+        tries += 1;
+        if tries >= TRIES_MIN && (lacks_room || !may_yet_dial) {
+            return Ok(false);
+        }
     }
-    Ok(false)
 }
 
 impl Row for Outcome {

@@ -79,7 +79,7 @@ cases! {
     #[ignore = "slow"] rebuild_refused_after_fewer_cores {}
     #[ignore = "slow"] clones_hold_up_a_write_off {}
     #[ignore = "it waits for set times"] rollback_fails_an_import {}
-    #[ignore = "a guest"] resume_fails_after_an_outage { known_bug!("H972" fails with "host resume failed"); }
+    #[ignore = "a guest"] resume_fails_after_an_outage {}
     #[ignore = "a guest"] vhost_memory_slots { known_bug!("H973" fails with "could be plugged in"); }
     #[ignore = "slow"] clone_waits_for_expelled_origin {}
     #[ignore = "slow"] old_volume_is_never_rebuilt {}

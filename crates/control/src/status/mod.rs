@@ -232,7 +232,8 @@ impl Status {
             warning(
                 format!("{} guests are paused by an I/O error: {}", guests.len(), list(&guests)),
                 format!(
-                    "Nothing is lost. Once their nodes have room, run `baton host resume {}`. \
+                    "Their agent was down for long, or their nodes were full. Nothing is lost. \
+                     Once that is over, run `baton host resume {}`. \
                      For a guest that libvirt does not run, add `--qmp SOCKET`.",
                     hosts.join(" ")
                 ),
