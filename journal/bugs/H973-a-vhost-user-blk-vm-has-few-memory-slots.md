@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,14 @@ A VM that ran with twelve memory modules by NBD could not start with them, or ha
 
 The agent takes only the protocol's first eight regions of memory (`host/src/vhost_user/protocol.rs`).
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+The agent offers the protocol's feature for more slots, and takes regions one by one. It has 121 slots, since a relay is sent all of a connection's descriptors in one packet. QEMU refuses a module beyond those as it is plugged in.
 
-Offer the protocol's feature for more memory slots.
+## What it cost
 
-## Test
+Each change of a region maps all of them anew. A QEMU that was started under an earlier agent keeps its eight slots.
 
-The case [`vhost_memory_slots`](../../crates/baton/tests/cases/vhost_memory_slots.sh) is expected to fail.
+## Tests
+
+The case [`vhost_memory_slots`](../../crates/baton/tests/cases/vhost_memory_slots.sh). Also `regions_come_and_go_one_by_one_and_keep_their_files`.

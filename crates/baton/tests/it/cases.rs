@@ -80,7 +80,7 @@ cases! {
     #[ignore = "slow"] clones_hold_up_a_write_off {}
     #[ignore = "it waits for set times"] rollback_fails_an_import {}
     #[ignore = "a guest"] resume_fails_after_an_outage {}
-    #[ignore = "a guest"] vhost_memory_slots { known_bug!("H973" fails with "could be plugged in"); }
+    #[ignore = "a guest"] vhost_memory_slots {}
     #[ignore = "slow"] clone_waits_for_expelled_origin {}
     #[ignore = "slow"] old_volume_is_never_rebuilt {}
     #[ignore = "a heavy load"] full_node_hands_targets_to_a_drained_one {}

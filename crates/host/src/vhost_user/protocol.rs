@@ -15,7 +15,9 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use serde::{Deserialize, Serialize};
 use vhost::vhost_user::message::{BackendReq, FrontendReq, VhostUserHeaderFlag as Flag};
 use vhost::vhost_user::message::{VhostUserConfig, VhostUserLog};
-use vhost::vhost_user::message::{VhostUserMemory, VhostUserMemoryRegion};
+use vhost::vhost_user::message::{
+    VhostUserMemory, VhostUserMemoryRegion, VhostUserSingleMemoryRegion,
+};
 use vhost::vhost_user::message::{VhostUserVringAddr, VhostUserVringState};
 use vhost::vhost_user::{
     VhostUserProtocolFeatures as Protocol, VhostUserVirtioFeatures as Feature,
@@ -39,7 +41,10 @@ const PROTOCOL: Protocol = Protocol::MQ
     .union(Protocol::REPLY_ACK)
     .union(Protocol::BACKEND_REQ)
     .union(Protocol::CONFIG)
-    .union(Protocol::INFLIGHT_SHMFD);
+    .union(Protocol::INFLIGHT_SHMFD)
+    .union(Protocol::CONFIGURE_MEM_SLOTS);
+/// A relay is sent all descriptors in one packet: two for each ring, three for the other roles, and one more.
+const REGIONS_MAX: usize = rights::DESCRIPTORS_MAX - 2 * QUEUES_MAX - 4;
 const INFLIGHT_BYTES: u64 = 4096;
 /// A bit that no size has. The guest knows a smaller size than QEMU may, by its [note](super::size_note).
 const GUEST_BEHIND: u64 = 1;
@@ -181,6 +186,7 @@ impl Settings {
             GET_FEATURES => return number(FEATURES),
             GET_PROTOCOL_FEATURES => return number(PROTOCOL.bits()),
             GET_QUEUE_NUM => return number(QUEUES_MAX as u64),
+            GET_MAX_MEM_SLOTS => return number(REGIONS_MAX as u64),
             SET_OWNER
             | RESET_OWNER
             | SET_PROTOCOL_FEATURES
@@ -192,6 +198,14 @@ impl Settings {
                 return Ok(Effect::NewLog(None));
             }
             SET_MEM_TABLE => return self.set_regions(message).map(|()| Effect::NewRegions),
+            ADD_MEM_REG | REM_MEM_REG => {
+                let region = region_of(&*message.read::<VhostUserSingleMemoryRegion>(0)?);
+                match request {
+                    ADD_MEM_REG => self.add_region(region, message.file()?)?,
+                    _ => self.remove_region(region.guest_address)?,
+                }
+                return Ok(Effect::NewRegions);
+            }
             SET_LOG_BASE => {
                 let VhostUserLog { mmap_size: bytes, mmap_offset: offset } = message.read(0)?;
                 self.files.insert(Role::Log, message.file()?);
@@ -385,17 +399,35 @@ impl Settings {
         self.regions.clear();
         for (index, file) in std::mem::take(&mut message.files).into_iter().enumerate() {
             let at = size_of::<VhostUserMemory>() + index * size_of::<VhostUserMemoryRegion>();
-            let it: VhostUserMemoryRegion = message.read(at)?;
-            let extent = Extent { offset: it.mmap_offset, bytes: it.memory_size };
-            self.regions.push(Region {
-                guest_address: it.guest_phys_addr,
-                qemu_address: it.user_addr,
-                extent,
-            });
-            self.files.insert(Role::Region(index), file);
+            self.add_region(region_of(&message.read(at)?), file)?;
         }
         Ok(())
     }
+
+    fn add_region(&mut self, region: Region, file: File) -> Result<(), Fault> {
+        if self.regions.len() >= REGIONS_MAX {
+            return Err(Fault::Message("the memory has too many regions"));
+        }
+        self.files.insert(Role::Region(self.regions.len()), file);
+        self.regions.push(region);
+        Ok(())
+    }
+
+    /// The last region takes its index.
+    fn remove_region(&mut self, guest_address: u64) -> Result<(), Fault> {
+        let index = self.regions.iter().position(|it| it.guest_address == guest_address);
+        let index = index.ok_or(Fault::Message("it names a region that there is not"))?;
+        self.regions.swap_remove(index);
+        self.files.remove(&Role::Region(index));
+        let last = self.files.remove(&Role::Region(self.regions.len()));
+        self.files.extend(last.map(|it| (Role::Region(index), it)));
+        Ok(())
+    }
+}
+
+fn region_of(it: &VhostUserMemoryRegion) -> Region {
+    let extent = Extent { offset: it.mmap_offset, bytes: it.memory_size };
+    Region { guest_address: it.guest_phys_addr, qemu_address: it.user_addr, extent }
 }
 
 fn new_inflight() -> io::Result<File> {
@@ -404,4 +436,37 @@ fn new_inflight() -> io::Result<File> {
     file.set_len(INFLIGHT_BYTES)?;
     fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
     Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_proto::{Generation, VolumeId};
+
+    use super::*;
+
+    /// H973. Each region's file is as long as its address is high.
+    #[test]
+    fn regions_come_and_go_one_by_one_and_keep_their_files() {
+        let mut settings =
+            Settings::new(DiskKey { volume: VolumeId(1), generation: Generation(1) });
+        let mut say = |request: FrontendReq, address: u64| {
+            let file = File::from(memfd_create("region", MemfdFlags::CLOEXEC).unwrap());
+            file.set_len(address).unwrap();
+            let region = VhostUserSingleMemoryRegion::new(address, 1, address, 0);
+            let bytes = encode(request.into(), 0, region.as_slice());
+            let packet = Packet { bytes, descriptors: vec![file.into()] };
+            settings.handle(&mut Message::decode(packet).unwrap(), 512).is_ok()
+        };
+        let most = REGIONS_MAX as u64;
+        assert!((1..=most).all(|it| say(FrontendReq::ADD_MEM_REG, it)));
+        assert!(!say(FrontendReq::ADD_MEM_REG, most + 1));
+        assert!([most, 1, 7].into_iter().all(|it| say(FrontendReq::REM_MEM_REG, it)));
+        assert!(!say(FrontendReq::REM_MEM_REG, 7));
+
+        let is_right = |(region, file): &(Region, &File)| {
+            file.metadata().unwrap().len() == region.guest_address
+        };
+        assert_eq!(settings.regions().filter(is_right).count(), REGIONS_MAX - 3);
+        assert_eq!(settings.save().1.len(), REGIONS_MAX - 3);
+    }
 }
