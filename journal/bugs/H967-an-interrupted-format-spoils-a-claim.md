@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, not yet attempted.
+Fixed.
 
 ## Who found it
 
@@ -16,12 +16,17 @@ The node plug-in was killed while it formatted a new claim, and the pod was repl
 
 The mark of an unfinished format is known only to that node, and for that generation (`csi/src/node/file_system.rs`). For the event, see `csi/src/attacher/worker.rs`.
 
-That comes from reading the code, and no fix has confirmed it.
+## Fix
 
-## Proposed fix
+The marks are on the volume: up to seven blocks, written before mkfs and erased before the first mount. A disk is formatted if it is blank, or has a mark and no finished superblock.
+No one place would do, since mkfs wipes both ends of a disk. A format that 0.4.0 had begun has no such marks.
 
-Keep the mark with the volume, and report the wait.
+If the attacher can't read an attachment from Baton, it tells each pod that lacks a grant.
 
-## Test
+## What it cost
 
-The case [`killed_plug_in_spoils_claim`](../../crates/baton/tests/cases/killed_plug_in_spoils_claim.sh) is expected to fail.
+Seven small reads at each staging, and up to fourteen small writes at the first.
+
+## Tests
+
+The case [`killed_plug_in_spoils_claim`](../../crates/baton/tests/cases/killed_plug_in_spoils_claim.sh). Also `a_disk_is_formatted_again_only_if_its_first_format_was_cut_short`. The event has no test.

@@ -74,7 +74,7 @@ cases! {
     #[ignore = "needs root"] restart_with_another_group {}
     #[ignore = "a heavy load"] finish_gives_up_under_load {}
     #[ignore = "slow"] export_outlives_detach {}
-    #[ignore = "needs Kubernetes"] killed_plug_in_spoils_claim { known_bug!("H967" fails with "can't be mounted any more"); }
+    #[ignore = "needs Kubernetes"] killed_plug_in_spoils_claim {}
     #[ignore = "it waits for set times"] rebuild_blocks_a_promotion {}
     #[ignore = "slow"] rebuild_refused_after_fewer_cores {}
     #[ignore = "slow"] clones_hold_up_a_write_off {}

@@ -111,6 +111,15 @@ impl Planner {
         (ours.iter().map(|it| it.request.name.clone()).collect(), launchers.collect())
     }
 
+    /// The attachment's pods that lack a grant for some disk.
+    pub fn waiting_pods(&self, name: &str, facts: &Facts) -> BTreeSet<String> {
+        let ours = uses(facts).into_iter().filter(|it| self.attachment_for(it) == name);
+        let waiting = ours.flat_map(|Use { pods, request, .. }| {
+            pods.into_iter().filter(|pod| !request.grants.contains_key(&pod.uid))
+        });
+        waiting.map(|pod| pod.uid.clone()).collect()
+    }
+
     /// `facts` must cover each node on which the attachment has a connection. The steps don't depend on
     /// each other's success.
     pub fn plan(&self, name: &str, attachment: &Attachment, facts: &Facts) -> Vec<Step> {

@@ -28,6 +28,8 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(2);
 const COMPLAINT_DELAY: Duration = Duration::from_secs(3);
 /// Kubernetes forgets an event after an hour.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(600);
+const SILENT: &str =
+    "Baton's controllers can't be asked for this pod's volumes. See `baton status`.";
 const STILL_HELD: &str = "This guest's writes are held, since its source wrote during the migration and was not \
                           seen to leave. Restart the VM, which loses no acknowledged write.";
 
@@ -84,10 +86,16 @@ impl Worker {
     pub async fn run(mut self) {
         let mut pause = RETRY_PAUSE_MIN;
         loop {
-            let next = self.turn().await.unwrap_or_else(|error| {
-                warn!(attachment = self.name, %error, "can't look at an attachment");
-                Next::AfterPause
-            });
+            let next = match self.turn().await {
+                Ok(next) => next,
+                Err(error) => {
+                    warn!(attachment = self.name, %error, "can't look at an attachment");
+                    if let Failure::Baton(_) = error {
+                        self.complain_of_silence().await;
+                    }
+                    Next::AfterPause
+                }
+            };
             match next {
                 Next::Never => return,
                 Next::AtOnce => sleep(TURN_PAUSE).await,
@@ -281,6 +289,13 @@ impl Worker {
         let (name, attachment, host) = (name.to_owned(), self.name.clone(), host.to_owned());
         let new = NewConnection { name, attachment, host, device: true, hold_writes: None };
         Ok(self.attacher.baton.connect(volume, &new).await?.device.expect("a device was asked for"))
+    }
+
+    async fn complain_of_silence(&mut self) {
+        let nodes = self.attacher.workers.lock().nodes.get(&self.name).cloned().unwrap_or_default();
+        let facts = self.attacher.cache.lock().facts(&nodes, &Attachment::default());
+        let pods = self.attacher.planner.waiting_pods(&self.name, &facts);
+        self.complain(pods.into_iter().map(|pod| (pod, SILENT.to_owned())).collect(), &facts).await;
     }
 
     /// Each is a pod's UID, and a reason.

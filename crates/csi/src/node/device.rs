@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom};
-use std::os::unix::fs::{FileExt, MetadataExt, symlink};
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{major, minor};
@@ -10,12 +10,9 @@ use tonic::Status;
 
 use super::failure;
 
-/// Every file system, partition table and volume manager leaves its mark within this much.
-const BLANK_BYTES: usize = 1 << 20;
-
 /// While it is open, the kernel gives its number to no other volume.
 pub struct Device {
-    file: File,
+    _file: File,
     number: u64,
     /// In `/dev`.
     path: PathBuf,
@@ -49,7 +46,7 @@ impl Device {
             return Err(gone(&"that device is another's by now"));
         }
         Ok(Self {
-            file,
+            _file: file,
             number,
             path: path_of(number)?,
             link: link.to_owned(),
@@ -67,13 +64,6 @@ impl Device {
 
     pub fn name(&self) -> &str {
         &self.name
-    }
-
-    /// A read that fails is an error, and never a blank disk.
-    pub fn is_blank(&self) -> Result<bool, Status> {
-        let mut start = vec![0; BLANK_BYTES.min(size(&self.path)? as usize)];
-        self.file.read_exact_at(&mut start, 0).map_err(failure(&self.link))?;
-        Ok(!start.is_empty() && start.iter().all(|it| *it == 0))
     }
 
     /// Tells the agent whose libvirt speaks for this device's generation (`host/libvirt/launchers.rs`).

@@ -1,4 +1,4 @@
-//! Formatting, mounting and growing.
+//! Mounting and growing.
 
 use std::fs;
 use std::path::Path;
@@ -6,10 +6,11 @@ use std::process::Command;
 
 use rustix::fs::{StatVfsMountFlags, statfs, statvfs};
 use tonic::Status;
-use tracing::{info, warn};
+use tracing::warn;
 
 use super::device::Device;
 use super::failure;
+use super::format::format_if_new;
 use super::mounts::{device_at, run, unmount};
 use crate::access::FileSystem;
 
@@ -20,12 +21,11 @@ pub fn stage(
     kind: FileSystem,
     flags: &[String],
     staging: &Path,
-    state: &Path,
 ) -> Result<(), Status> {
     if device_at(staging).ok().flatten() != Some(device.number()) {
         // A node that was fenced may still have its old device mounted.
         unmount(staging)?;
-        let is_new = format_if_blank(device, kind, state)?;
+        let is_new = format_if_new(device.path(), kind)?;
         // A clone has its source's UUID, which XFS would refuse beside that.
         let own = (kind == FileSystem::Xfs).then_some("nouuid");
         let options = Vec::from_iter(
@@ -57,24 +57,4 @@ pub fn grow(device: &Path, mounted: &Path) -> Result<(), Status> {
         XFS_MAGIC => run(Command::new("xfs_growfs").arg("-d").arg(mounted)).map(drop),
         _ => run(Command::new("resize2fs").arg(device)).map(drop),
     }
-}
-
-/// A format that was cut short leaves a disk that is neither blank nor usable. So a file marks the device
-/// until its format is complete. Nothing mounts it meanwhile, and no other host can have written to it,
-/// since its name has its generation.
-fn format_if_blank(device: &Device, kind: FileSystem, state: &Path) -> Result<bool, Status> {
-    let mark = state.join(format!("formatting.{}", device.name()));
-    if !mark.exists() && !device.is_blank()? {
-        return Ok(false);
-    }
-    info!(device = device.name(), kind = kind.name(), "formatting");
-    fs::create_dir_all(state).and_then(|()| fs::write(&mark, "")).map_err(failure(&mark))?;
-    // A blank volume has nothing to trim.
-    let options: &[&str] = match kind {
-        FileSystem::Ext4 => &["-q", "-F", "-m", "0", "-E", "nodiscard"],
-        FileSystem::Xfs => &["-q", "-f", "-K"],
-    };
-    run(Command::new(format!("mkfs.{}", kind.name())).args(options).arg(device.path()))?;
-    fs::remove_file(&mark).map_err(failure(&mark))?;
-    Ok(true)
 }

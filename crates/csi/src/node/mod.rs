@@ -5,6 +5,7 @@
 
 mod device;
 mod file_system;
+mod format;
 mod mounts;
 mod pins;
 mod sharing;
@@ -106,7 +107,7 @@ impl Node {
         // All pods on a node have the same grant for a file system.
         let grant = grant::decode(&request.publish_context).into_values().next();
         let device = Device::open(&grant.ok_or_else(not_granted)?.device, volume)?;
-        file_system::stage(&device, file_system, flags, staging, &self.config.state)?;
+        file_system::stage(&device, file_system, flags, staging)?;
         Ok(Empty {})
     }
 
@@ -175,7 +176,7 @@ impl Node {
                 return Err(Status::failed_precondition(why));
             }
             let _busy = self.busy.take(volume)?;
-            file_system::stage(device, file_system, flags, staging, &self.config.state)?;
+            file_system::stage(device, file_system, flags, staging)?;
         }
         Ok(Some(staging))
     }
