@@ -66,6 +66,8 @@ impl Api {
                 ("resourceVersion", &version),
             ];
             let request = self.request(Method::GET, &T::path(None))?.query(&query);
+            // A proxy may end each watch at once.
+            let pause = tokio::time::sleep(RETRY_PAUSE);
             let mut response = send(request.timeout(WATCH_TIME + CALL_TIMEOUT)).await?;
             let mut unread = Vec::new();
             while let Some(chunk) = response.chunk().await? {
@@ -75,6 +77,7 @@ impl Api {
                     unread.drain(..=end);
                 }
             }
+            pause.await;
         }
     }
 }
@@ -135,6 +138,46 @@ mod tests {
         {
             assert_eq!(role(name, uid), Role::Ordinary, "{name} {uid}");
         }
+    }
+
+    /// H976.
+    #[tokio::test]
+    async fn a_watch_that_ends_at_once_is_not_reopened_at_once() {
+        use std::io::{BufRead, BufReader, Write};
+
+        let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let token = tempfile::NamedTempFile::new().unwrap();
+        #[allow(deprecated, reason = "it speaks no TLS")]
+        let provider = rustls::crypto::ring::default_provider().into();
+        let tls = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(rustls::RootCertStore::empty())
+            .with_no_client_auth();
+        let api = Api {
+            http: reqwest::Client::builder()
+                .tls_backend_preconfigured(tls)
+                .no_proxy()
+                .build()
+                .unwrap(),
+            url: format!("http://{}", server.local_addr().unwrap()),
+            token_file: token.path().into(),
+            namespace: String::new(),
+        };
+        let serve = move || {
+            [r#"{"metadata": {"resourceVersion": "7"}, "items": []}"#, "", ""].map(|body| {
+                let (mut stream, _) = server.accept().unwrap();
+                BufReader::new(&stream).lines().find(|it| it.as_ref().unwrap().is_empty());
+                let at = std::time::Instant::now();
+                write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{body}").unwrap();
+                at
+            })
+        };
+        let [listed, _, reopened] = tokio::select! {
+            times = tokio::task::spawn_blocking(serve) => times.unwrap(),
+            error = api.list_and_watch::<PodObject>(&|_| {}) => panic!("{error:?}"),
+        };
+        assert!(reopened - listed >= RETRY_PAUSE);
     }
 
     #[test]

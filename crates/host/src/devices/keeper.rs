@@ -144,9 +144,11 @@ impl<Caller: Send + 'static> Keeper<Caller> {
             }
             Order::Sync(key, volume) => {
                 let report = self.report.clone();
-                sync_aside(self.link(&(key.generation, volume)), move |is_saved| {
-                    report(Report::Synced(key, is_saved))
-                });
+                let then = move |is_saved| report(Report::Synced(key, is_saved));
+                if let Err(error) = sync_aside(self.link(&(key.generation, volume)), then) {
+                    warn!(?key, %error, "can't start to sync a device that is being detached");
+                    (self.report)(Report::Synced(key, false));
+                }
             }
         }
         None
@@ -256,7 +258,8 @@ impl<Caller: Send + 'static> Keeper<Caller> {
         let mut devices = kernel::devices()?;
         for (link, index) in &devices {
             // An earlier run may have retired it, and ended before the disconnect.
-            if !self.retired.contains(link) && links::is_retired(link) {
+            let is_ours = || self.sockets.generation_at(link).is_some();
+            if !self.retired.contains(link) && links::is_retired(link) && is_ours() {
                 self.kernel().carry_out(link, DeviceCommand::Disconnect(*index), None)?;
                 self.retired.insert(link.clone());
             }
@@ -338,8 +341,8 @@ impl<Caller: Send + 'static> Keeper<Caller> {
 
 /// Another process does it. A thread that waited for the device could not be ended, so after a crash it would
 /// keep this agent's sockets from the next, which alone could serve it.
-fn sync_aside(link: PathBuf, then: impl FnOnce(bool) + Send + 'static) {
-    thread::spawn(move || {
+fn sync_aside(link: PathBuf, then: impl FnOnce(bool) + Send + 'static) -> io::Result<()> {
+    let work = move || {
         let sync = || {
             // The link may lead to a mapping, which the agent may not open.
             let Some(index) = kernel::devices()?.remove(&link) else { return Ok(()) };
@@ -356,5 +359,6 @@ fn sync_aside(link: PathBuf, then: impl FnOnce(bool) + Send + 'static) {
             warn!(link = %link.display(), %error, "can't sync a device that is being detached")
         });
         then(synced.is_ok());
-    });
+    };
+    thread::Builder::new().spawn(work).map(drop)
 }

@@ -17,6 +17,7 @@ mod keeper;
 mod kernel;
 mod links;
 mod loans;
+mod owner;
 mod resizer;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -32,6 +33,7 @@ pub use self::guests::Note as GuestNote;
 use self::keeper::Keeper;
 pub use self::kernel::{DeviceCommand, Index, Kernel, writes_in_flight};
 use self::loans::Loans;
+pub use self::owner::claim_folder;
 pub use self::resizer::{RESIZER_VERB, run_resizer};
 use crate::frontend::Frontend;
 use crate::sockets::Sockets;

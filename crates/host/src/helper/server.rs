@@ -4,7 +4,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -98,7 +98,8 @@ impl Devices {
         if !backend.parent().is_some_and(|it| it.ends_with(LINKS)) {
             return Err(io::Error::other("that is no agent's device"));
         }
-        let _turn = (!command.may_wait()).then(|| self.turn.lock().expect("no holder panics"));
+        let _turn =
+            (!command.may_wait()).then(|| self.turn.lock().unwrap_or_else(PoisonError::into_inner));
         if has_hung_up(line) {
             return Err(io::ErrorKind::BrokenPipe.into());
         }

@@ -3,6 +3,7 @@
 mod leaving;
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use tracing::{info, warn};
 
 use self::leaving::Leaving;
 use crate::archive::Archive;
-use crate::devices::Devices;
+use crate::devices::{Devices, claim_folder};
 use crate::exports::{Caller, Exports};
 use crate::frontend::Frontend;
 use crate::handover::{Inheritance, Orders, Successor, confirm};
@@ -61,6 +62,8 @@ pub struct Server {
     successor: Successor,
     orders: Orders,
     leaving: Option<Leaving>,
+    /// On the folder of its devices.
+    _claim: Option<File>,
 }
 
 impl Server {
@@ -87,11 +90,15 @@ impl Server {
         common.register_collector(credentials.metrics());
         common.register_collector(version.metrics());
         let folder = config.sockets.clone().unwrap_or_else(|| config.data.join("sockets"));
-        let sockets = Sockets::prepare(
+        let (sockets, _claim) = Sockets::prepare(
             &folder,
             &credentials.cluster().to_string(),
             config.socket_group_id()?,
         )
+        .and_then(|it| {
+            let claim = config.devices.then(|| claim_folder(&it, &config.name)).transpose()?;
+            Ok((it, claim))
+        })
         .map_err(|source| Error::Sockets { folder, source })?;
         let (inherited, subscription) = match &mut inheritance {
             Some(inheritance) => inheritance.take_early(&sockets).map_err(Error::TakeOver)?,
@@ -161,6 +168,7 @@ impl Server {
             successor,
             orders,
             leaving: None,
+            _claim,
         };
         match inheritance {
             Some(inheritance) => server.take_over(inheritance).map_err(Error::TakeOver)?,

@@ -207,3 +207,18 @@ extern "C" fn handle_bus_error(signal: i32, info: *mut libc::siginfo_t, _: *mut 
         libc::raise(signal);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_module_of_memory_in_a_plain_file_does_not_end_its_guests_disks() {
+        baton_known_bug::known_bug!("H976" fails with "the connection is closed");
+        let file = File::open(std::env::current_exe().unwrap()).unwrap();
+        let extent = Extent { offset: 0, bytes: PAGE_BYTES };
+        let module = Region { guest_address: 4 << 30, qemu_address: 0, extent };
+        let plugged = Memory::default().set_regions([(module, &file)].into_iter());
+        assert!(plugged.is_ok(), "the connection is closed: {plugged:?}");
+    }
+}

@@ -38,6 +38,8 @@ pub const DETACHED_FLAG: &str = "detached";
 
 const PACKET_BYTES_MAX: usize = 64 * 1024;
 const REDIAL_PAUSE: Duration = Duration::from_millis(20);
+/// A message that so many agents in a row have been sent, and none has answered, may be what ends them.
+const SENDS_MAX: u32 = 8;
 
 /// Bytes, and the descriptors that go with them.
 #[derive(Default)]
@@ -146,7 +148,7 @@ pub fn run(is_detached: bool) -> io::Result<()> {
             let Ok((qemu, Packet { bytes, .. })) = packet.into_greeting() else { continue };
             let Ok(Adoption { agent, state }) = postcard::from_bytes(&bytes) else { continue };
             let state = Packet { bytes: state, descriptors: Vec::new() };
-            let connection = Connection { qemu, agent, state, unanswered: None };
+            let connection = Connection { qemu, agent, state, unanswered: None, sends: 0 };
             // Without a thread the connection closes, and QEMU makes another.
             drop(thread::Builder::new().spawn_scoped(scope, || connection.keep()));
         }
@@ -159,6 +161,8 @@ struct Connection {
     agent: PathBuf,
     state: Packet,
     unanswered: Option<Packet>,
+    /// How often that has been sent.
+    sends: u32,
 }
 
 impl Connection {
@@ -180,7 +184,7 @@ impl Connection {
         Ok(agent)
     }
 
-    /// It fails if the agent has gone, and ends well if QEMU has, or has broken the protocol.
+    /// It fails if the agent has gone. It ends well if QEMU has, or has sent what no agent can take.
     fn serve(&mut self, agent: &OwnedFd) -> io::Result<()> {
         loop {
             if self.unanswered.is_none() {
@@ -192,11 +196,19 @@ impl Connection {
                 }
                 self.unanswered = self.read_message().ok();
             }
-            let Some(message) = &self.unanswered else { return Ok(()) };
+            let Some(message) = self.unanswered.as_ref().filter(|_| self.sends < SENDS_MAX) else {
+                return Ok(());
+            };
             message.send(agent, None)?;
-            let Packet { bytes, mut descriptors } = Packet::receive(agent)?;
+            let answer = Packet::receive(agent);
+            // An agent that ends with a packet unread resets the connection.
+            let is_unread =
+                matches!(&answer, Err(it) if it.kind() == io::ErrorKind::ConnectionReset);
+            self.sends += u32::from(!is_unread);
+            let Packet { bytes, mut descriptors } = answer?;
             let Answer { reply, reply_descriptors, state } =
                 postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+            self.sends = 0;
             let kept = descriptors.split_off(reply_descriptors);
             (self.state, self.unanswered) = (Packet { bytes: state, descriptors: kept }, None);
             let reply = Packet { bytes: reply, descriptors };
@@ -228,14 +240,33 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 mod tests {
     use baton_samples::{Postcard, sheet};
 
+    use super::*;
     use crate::vhost_user::protocol::{Role, Settings};
+
+    /// H976.
+    #[test]
+    fn a_message_that_ends_each_agent_costs_only_its_own_connection() {
+        let dir = tempfile::tempdir().unwrap();
+        let (agent, (qemu, theirs)) = (dir.path().join("s"), UnixStream::pair().unwrap());
+        let listener = crate::sockets::bind_for_packets(&agent).unwrap();
+        rights::send(&theirs, &[0; HEADER_BYTES], &[]).unwrap();
+        let state = Packet { bytes: vec![0], descriptors: Vec::new() };
+        let connection = Connection { qemu, agent, state, unanswered: None, sends: 0 };
+        let (relay, mut ends) = (thread::spawn(|| connection.keep()), 0);
+        while !relay.is_finished() {
+            let Ok(line) = net::accept(&listener) else { continue };
+            ends += u32::from((0..2).all(|_| Packet::receive(&line).is_ok()));
+            assert!(ends <= SENDS_MAX, "it is repeated for ever");
+        }
+        assert!(ends == SENDS_MAX && has_hung_up(&theirs));
+    }
 
     /// A relay lives as long as its guest, and so meets the agents of later releases.
     #[test]
     fn its_packets_match_the_samples() {
         sheet("relay", |sheet| {
-            sheet.add_fixed::<super::Adoption>("adoption", Postcard);
-            sheet.add_fixed::<super::Answer>("answer", Postcard);
+            sheet.add_fixed::<Adoption>("adoption", Postcard);
+            sheet.add_fixed::<Answer>("answer", Postcard);
             sheet.add_fixed::<(Settings, Vec<Role>)>("settings", crate::as_json());
         });
     }

@@ -30,19 +30,26 @@ impl Workers {
         Self { signal, work, done, under_way: 0, threads: Vec::new() }
     }
 
-    pub fn push(&mut self, tag: Tag, device: FileDevice, operation: Operation) {
+    pub fn push(&mut self, tag: Tag, device: FileDevice, mut operation: Operation) {
         self.under_way += 1;
         if self.threads.len() < self.under_way.min(THREADS_MAX) {
             let signal = self.signal.clone();
             let (work, done) = (self.work.1.clone(), self.done.0.clone());
-            self.threads.push(thread::spawn(move || {
+            let started = thread::Builder::new().spawn(move || {
                 leave_the_shards_cpu();
                 for (tag, device, mut operation) in work {
                     let result = device.run(&mut operation);
                     done.send(Completion { tag, operation, result }).ok();
                     raise(&signal);
                 }
-            }));
+            });
+            self.threads.extend(started);
+        }
+        // The machine has no thread to give, so the shard waits for this one.
+        if self.threads.is_empty() {
+            let result = device.run(&mut operation);
+            self.done.0.send(Completion { tag, operation, result }).ok();
+            return raise(&self.signal);
         }
         self.work.0.send((tag, device, operation)).expect("the channel's other end is ours too");
     }
@@ -78,4 +85,33 @@ fn leave_the_shards_cpu() {
 /// It fails only if the eventfd's counter is full, and then it is readable anyway.
 pub fn raise(signal: &OwnedFd) {
     rustix::io::write(signal, &1u64.to_ne_bytes()).ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use std::env;
+    use std::process::Command;
+
+    use rustix::event::{EventfdFlags, eventfd};
+
+    use super::*;
+    use crate::drive::Buffer;
+
+    /// H976. It runs itself again, in a process whose threads would need too large a stack.
+    #[test]
+    fn work_is_done_though_no_thread_can_be_started() {
+        if thread::Builder::new().spawn(|| {}).is_ok() {
+            let mut again = Command::new(env::current_exe().unwrap());
+            again.args(["--test-threads=1", "work_is_done_though_no_thread_can_be_started"]);
+            assert!(env::var_os("HAS_NO_THREADS").is_none());
+            again.env("RUST_MIN_STACK", (1u64 << 60).to_string()).env("HAS_NO_THREADS", "1");
+            return assert!(again.status().unwrap().success());
+        }
+        let folder = tempfile::tempdir().unwrap();
+        let mut workers = Workers::new(eventfd(0, EventfdFlags::CLOEXEC).unwrap().into());
+        let buffer = Buffer::zeroed(4096).into();
+        let write = Operation::Write { offset: 0, buffer, durable: true };
+        workers.push(0, FileDevice::open(folder.path()).unwrap(), write);
+        workers.poll().unwrap().result.unwrap();
+    }
 }
