@@ -27,6 +27,7 @@ Unread replies now hold up only a client's reads and its requests for block stat
 That ends at 128 headers, which is all that the kernel can have outstanding. A handover needs no new field, since those headers are simply unread input.
 
 The rule for a VM whose clients hold 64 MiB also waited for replies to be read. A device is now outside that rule.
+A device that another program has connected looks like any client. So under that rule, too, unread replies now hold up only a client's reads. Its writes go one at a time.
 
 The other option was to read a device's socket whatever it has left unread. That would take up to 160 MiB for each device, and would not help a device that another program has connected.
 
@@ -36,4 +37,4 @@ A device's unread replies no longer count towards its VM's 64 MiB. Each device i
 
 ## Tests
 
-In `host/src/client/tests.rs`: `a_client_that_reads_no_reply_until_it_has_sent_its_writes_is_served`, `a_client_that_never_reads_a_reply_is_soon_read_from_no_more` and `deferred_reads_are_taken_before_the_end_of_a_clients_requests`.
+In `host/src/client/tests.rs`: `a_client_that_reads_no_reply_until_it_has_sent_its_writes_is_served`, `a_client_in_a_crowd_that_reads_no_reply_until_it_has_sent_its_writes_is_served`, `a_client_that_never_reads_a_reply_is_soon_read_from_no_more` and `deferred_reads_are_taken_before_the_end_of_a_clients_requests`.

@@ -3,6 +3,7 @@
 //! Linux may read no reply until it has sent its next request: its timeout handler holds a lock that its receiver
 //! needs, and waits for its sender. So unread replies hold up only a client's reads, and its other requests pass those.
 
+mod guest;
 mod handover;
 mod lasting;
 mod refusal;
@@ -10,7 +11,7 @@ mod resends;
 #[cfg(test)]
 mod tests;
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::io;
 use std::os::fd::AsFd;
 use std::rc::Rc;
@@ -35,7 +36,8 @@ use crate::last_write::LastWrite;
 use crate::nbd::{Command, Errno, Handshake, Knock, Offered, Outbox, ProtocolError};
 use crate::nbd::{REQUEST_BYTES, Request, Step, Terms, decode_request};
 
-/// A client that leaves this much of its replies unread is *backlogged*. Its reads are deferred.
+/// A client that leaves this much of its replies unread is *backlogged*, as is one that leaves any while its
+/// attachment is crowded. Its reads are deferred.
 const UNSENT_BYTES_MAX: usize = 2 * 1024 * 1024;
 /// The most requests that a kernel block device has outstanding.
 const DEVICE_TAGS: usize = 128;
@@ -99,6 +101,7 @@ pub struct Client {
     pub is_device: bool,
     pub loan: Option<Loan>,
     pub process: Option<Pid>,
+    is_guest: OnceCell<bool>,
     /// It has chosen its disk, and no other client has had that one open since.
     pub is_alone: bool,
     /// Set while its guest seems to be paused for want of room.
@@ -146,12 +149,6 @@ pub fn peer_of(stream: &impl AsFd) -> Option<Pid> {
     Pid::from_raw(getsockopt(stream, PeerCredentials).ok()?.pid())
 }
 
-/// Whether the process is a QEMU that runs a guest.
-fn runs_guest(process: Pid) -> bool {
-    let name = std::fs::read_to_string(format!("/proc/{process}/comm")).unwrap_or_default();
-    ["qemu-system", "qemu-kvm", "kvm"].iter().any(|it| name.starts_with(it))
-}
-
 /// Asks the kernel, since an event may be out of date.
 pub fn has_hung_up(stream: &impl AsFd) -> bool {
     socket_reports(stream, PollFlags::HUP)
@@ -192,6 +189,7 @@ impl Client {
             is_device: false,
             loan: None,
             process: peer_of(&stream),
+            is_guest: OnceCell::new(),
             is_alone: false,
             refusal: None,
             is_vetted: false,
@@ -227,7 +225,7 @@ impl Client {
     }
 
     pub fn is_guest(&self) -> bool {
-        self.process.is_some_and(runs_guest)
+        *self.is_guest.get_or_init(|| self.process.is_some_and(guest::runs_guest))
     }
 
     pub fn is_lasting(&self) -> bool {
@@ -239,20 +237,29 @@ impl Client {
     }
 
     fn is_backlogged(&self) -> bool {
-        self.outbox.len() >= UNSENT_BYTES_MAX
+        self.outbox.len() >= UNSENT_BYTES_MAX || self.is_crowded() && self.has_unsent()
+    }
+
+    /// Whether `input` starts with a read that must wait until the client has read its replies.
+    fn defers(&self, input: &[u8]) -> bool {
+        self.is_backlogged()
+            && matches!(command_of(input), Some(Command::Read | Command::BlockStatus))
     }
 
     /// Whether its next request waits for memory, and not for it to read its own replies.
     pub fn waits_for_memory(&self) -> bool {
-        let is_ready = self.receiving.is_none() && !self.is_backlogged();
-        self.has_input() && is_ready && self.is_crowded() && !self.fits_in_crowd(&self.unread)
+        let next = &self.unread[self.still_deferred_bytes()..];
+        self.has_input()
+            && self.receiving.is_none()
+            && self.is_crowded()
+            && !self.fits_in_crowd(next)
     }
 
     /// Of the request that `input` starts with, if it has one.
     fn fits_in_crowd(&self, input: &[u8]) -> bool {
         let Ok(Some(request)) = decode_request(input) else { return true };
         let left = (2 * HELD_BYTES_MAX).saturating_sub(self.shared.held_bytes.get());
-        request.data_bytes_max() <= SHORT_BYTES_MAX.max(left / 2)
+        self.defers(input) || request.data_bytes_max() <= SHORT_BYTES_MAX.max(left / 2)
     }
 
     /// Returns at how many reviews in a row it has held memory that another waits for, unmoving.
@@ -391,7 +398,7 @@ impl Client {
             Phase::Transmission(terms) => has_room(terms.volume),
             Phase::Handshake(_) => true,
         };
-        let is_idle = self.unanswered == 0 && self.outbox.is_empty();
+        let is_idle = self.unanswered == 0;
         let has_room = has_room && (!self.is_crowded() || is_idle && self.fits_in_crowd(input));
         let has_room = has_room && !(self.is_device && self.unanswered_bytes >= KEPT_BYTES_MAX);
         // The kernel's queue bounds those.
@@ -449,9 +456,7 @@ impl Client {
             self.is_held_up = !input.is_empty() && !self.may_take(input, |v| intake.has_room(v));
             if self.is_held_up {
                 break;
-            } else if self.is_backlogged()
-                && matches!(command_of(input), Some(Command::Read | Command::BlockStatus))
-            {
+            } else if self.defers(input) {
                 unread.extend(input.split_off(..REQUEST_BYTES).expect("it is whole"));
                 self.deferred_bytes = unread.len();
             } else if !self.take_message(&mut input, disks, intake)? {

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use baton_proto::Time;
-use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 
 use super::Client;
@@ -23,14 +22,14 @@ pub struct Refusal {
 }
 
 impl Refusal {
-    /// `None` unless the process is a QEMU that runs a guest.
-    pub fn of(process: Option<Pid>, now: Time, request: &Request) -> Option<Self> {
-        Some(Self { offset: request.offset, ..Self::of_redial(process, now)? })
+    /// `None` unless the client is a QEMU that runs a guest.
+    pub fn of(client: &Client, now: Time, request: &Request) -> Option<Self> {
+        Some(Self { offset: request.offset, ..Self::of_redial(client, now)? })
     }
 
     /// Likewise.
-    pub fn of_redial(process: Option<Pid>, now: Time) -> Option<Self> {
-        process.is_some_and(super::runs_guest).then_some(Self { at: now, offset: REDIAL })
+    pub fn of_redial(client: &Client, now: Time) -> Option<Self> {
+        client.is_guest().then_some(Self { at: now, offset: REDIAL })
     }
 
     /// Whether this request, which has succeeded, shows that the guest runs. QEMU repeats the refused write

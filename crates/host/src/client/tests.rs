@@ -242,6 +242,20 @@ fn a_client_that_reads_no_reply_until_it_has_sent_its_writes_is_served() {
     }
 }
 
+/// H1120. It is a device that another program has connected, so the agent can't tell it from any client.
+#[test]
+fn a_client_in_a_crowd_that_reads_no_reply_until_it_has_sent_its_writes_is_served() {
+    let mut pair = Pair::transmitting();
+    pair.backlog();
+    pair.server.shared.held_bytes.update(|it| it + HELD_BYTES_MAX);
+    pair.say(&request(READ, 0, 32 << 20)).unwrap();
+    for _ in 0..8 {
+        pair.say(&[request(WRITE, 0, 65_536), vec![1; 65_536]].concat()).unwrap();
+        assert_eq!(pair.commands(), [Command::Write]);
+        pair.answer_last(Ok(Completion::Ok));
+    }
+}
+
 #[test]
 fn a_client_that_never_reads_a_reply_is_soon_read_from_no_more() {
     for command in [READ, TRIM] {

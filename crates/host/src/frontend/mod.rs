@@ -665,9 +665,7 @@ impl Frontend {
             self.vhost_user.finish(now, pending.client, pending.request.cookie(), result);
         } else if let Some(client) = self.clients.get_mut(&pending.client) {
             match result {
-                Err(Errno::NoSpc) => {
-                    client.refusal = Refusal::of(client.process, now, &pending.request)
-                }
+                Err(Errno::NoSpc) => client.refusal = Refusal::of(client, now, &pending.request),
                 Ok(_) => {
                     _ = client
                         .refusal
@@ -741,7 +739,7 @@ impl Frontend {
                 client.is_device = self.has_devices && client.process == Some(getpid());
                 let now = baton_net::now();
                 if now < self.redials.0 && self.redials.1.contains(&generation) {
-                    client.refusal = Refusal::of_redial(client.process, now);
+                    client.refusal = Refusal::of_redial(&client, now);
                     self.latencies.expect_report(now);
                 }
                 self.clients.insert(token, client.sharing(&door.shared));
