@@ -19,6 +19,8 @@ The pieces that a later write overlaps are zeroed first, and a write waits only 
 
 Only one long zeroing is under way at a time. So writes into a second one still wait for all of the first. So do those behind a trim that covers it.
 
+Those blocks could get a piece of their own, ahead of the rest of the second zeroing. That alone would not help a client: by [T1525](T1525-a-write-waits-for-a-whole-zeroing.md) such a write gets no answer before the zeroing does, and so fills its client's queue.
+
 ## Tests
 
 `writes_that_wait_for_a_zeroing_leave_room_for_other_requests`. `writes_that_wait_for_a_second_zeroing_leave_room_for_other_requests` is expected to fail.

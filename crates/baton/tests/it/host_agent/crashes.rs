@@ -191,6 +191,16 @@ fn slow_zeroing() -> Vec<u8> {
     zeroing
 }
 
+#[test]
+fn a_guests_small_write_does_not_wait_for_all_of_a_slow_zeroing() {
+    baton_known_bug::known_bug!("T1525" fails with "has waited for the whole zeroing");
+    let (cluster, uri) = start();
+    let (mut guest, _other) = begin_slow_zeroing(&cluster, &uri);
+    guest.write_all(&[&request(Command::Write, 2, 0, 4096)[..], &[2; 4096]].concat()).unwrap();
+    let cookie = take(&mut guest, REPLY_BYTES)[8..].to_vec();
+    assert!(cookie == 2u64.to_be_bytes(), "it has waited for the whole zeroing");
+}
+
 /// L1301.
 #[test]
 fn a_write_is_not_acknowledged_while_another_connections_could_land_on_it_again() {
