@@ -29,4 +29,4 @@ Seven small reads at each staging, and up to fourteen small writes at the first.
 
 ## Tests
 
-The case [`killed_plug_in_spoils_claim`](../../crates/baton/tests/cases/killed_plug_in_spoils_claim.sh). Also `a_disk_is_formatted_again_only_if_its_first_format_was_cut_short`. The event has no test.
+The case [`killed_plug_in_spoils_claim`](../../crates/baton/tests/cases/killed_plug_in_spoils_claim.sh). Also `a_disk_is_formatted_again_only_if_its_first_format_was_cut_short`, and `test_a_pod_that_waits_for_a_controller_is_told_so`.

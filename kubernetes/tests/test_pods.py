@@ -1,6 +1,7 @@
 """Ordinary pods."""
 
 import signal
+from unittest.mock import patch
 
 from .machine import run, wait_until
 from .scene import Pod, Scene, Vm, can_put
@@ -19,6 +20,14 @@ class Pods(Scene):
         third = Pod(self, "third", "h2", claims)
         second.delete()
         self.assertTrue(third.running().can(check))
+
+    def test_a_pod_that_waits_for_a_controller_is_told_so(self) -> None:
+        claims = [self.claim("a", "ReadWriteOnce")]
+        down = 503, {"code": "unavailable", "message": "it is down", "retryable": True}
+        with patch.object(self.storage, "send", return_value=down):
+            pod = Pod(self, "first", "h1", claims)
+            pod.waits_with("controllers can't be asked")
+        pod.running()
 
     def test_a_read_write_once_pod_claim_goes_to_one_pod_after_the_other(self) -> None:
         claims = [self.claim("a", "ReadWriteOncePod")]
