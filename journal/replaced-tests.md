@@ -1788,3 +1788,8 @@ Nobody else has read these yet.
 | `check/`, on waits for room | A write may wait for as long as room is lacking, where NBD gets ENOSPC. A read or trim behind it is reported as the open bug [T1560](bugs/T1560-reads-wait-behind-a-write-that-lacks-room.md), which does not fail the run. | Not yet reviewed. |
 | Keys under mixed controllers | `keys_that_are_replaced_under_mixed_controllers…` has the story that 063b5032 dropped, from the last release, with a deletion through each controller. | Not yet reviewed. |
 | An exhausted follower with loose blocks | `a_follower_that_loose_blocks_have_exhausted…` has the case that 76c53661 and f1f0f88d left out. | Not yet reviewed. |
+## A longer outage before `host resume`
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `resume_fails_after_an_outage` | Its agent is down for 32 s, and not 17. The holder now bridges the first 15 s, so the old outage no longer showed [H972](bugs/H972-resume-fails-after-an-outage.md). It demands the same. | Not reviewed yet. |
