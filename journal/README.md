@@ -199,6 +199,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 
 - [Leads from reading 0.3.0](leads-from-reading.md): which of them showed.
 - [The simulator](simulator.md), with the model check.
+- [Judges of rot, sizes and room](judges-of-rot-sizes-and-room.md), in the store's model and the simulator.
 - [Racks, shards and the real planner in the simulator](simulated-racks.md), and its check of P1.
 - [Bugs that the simulator found](bugs-the-simulator-found.md).
 - [Blind spots](blind-spots.md): four breakages that passed every test, and what catches them now.

@@ -1,22 +1,32 @@
 # H286: drains don't end in some seeds of the store's wide model
 
-This bug is open, and seems to be the model's. No answer was wrong.
+## Status
+
+Fixed. The fault was the model's, and no answer was wrong.
+
+## Who found it
+
+A sweep of the model beyond the seeds that CI runs.
 
 ## How it showed
 
-Seeds 29, 40, 80 and 106, which CI does not run, end with a drive that is still draining, and holds up to 1.2 MiB.
+Seeds 29, 40, 80 and 106 ended with a drive that was still draining, and held up to 1.2 MiB.
 
 ## Cause
 
-Since [L84](L84-a-drain-gives-up-blocks-that-read-wrong.md) a drain waits for the repair of a damaged block, and the model repairs nothing while it waits for drains. A real shard does.
+Since [L84](L84-a-drain-gives-up-blocks-that-read-wrong.md) a drain waits for the repair of a damaged block, and the model repaired nothing while it waited for drains. A real shard does.
 
-## Options
+## Fix
 
-Repairing during that wait, in the runs that flip bits, mended one of the five failing runs, and was undone.
+The proposal was to repair during that wait, in every run that has done harm. Its review found that this alone would hide a drain that waits for a repair which it does not need.
+So the model now waits twice, as it does for merges. First, with no repair, every page, home and cell that has nothing damaged must leave the drive. Then, with repair, the drain must end.
 
-Repairing in every run that has done harm, a drive that goes back in time included, ends the drains in all four seeds, and in seeds 277, 395 and 467, which stuck too. The wait for merges does the same already.
-That change to the model is yet to be reviewed. By itself it would hide a drain that waits for a repair which it does not need.
+The first wait does not look at the log. So in a run that has done harm, a log that needlessly waited for a repair would pass.
+
+## What it cost
+
+Nothing.
 
 ## Tests
 
-`a_drain_ends_after_harm_in_a_seed_beyond_the_sweep`.
+`a_drain_ends_after_harm_in_a_seed_beyond_the_sweep`. It failed at the first wait when a drain was made, by hand, to wait for any damage in the extent.

@@ -27,4 +27,5 @@ Nothing until a call is refused.
 
 ## Tests
 
-`a_full_xfs_grants_the_room_that_a_drive_has_and_none_that_it_lacks_or_shares` and `a_store_that_is_restarted_on_a_full_xfs_goes_on_committing` fail without the fix. The store's other tests of room run on a disk in memory, and not yet on XFS.
+`a_full_xfs_grants_the_room_that_a_drive_has_and_none_that_it_lacks_or_shares` and `a_store_that_is_restarted_on_a_full_xfs_goes_on_committing` fail without the fix.
+Six tests of room in `space.rs` run both in memory and on XFS. Of those, `a_store_on_a_full_disk_restarts…` failed on XFS when the bug was put back by hand. The rest need a drive that they can slow down or look into.

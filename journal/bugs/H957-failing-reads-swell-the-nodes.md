@@ -28,3 +28,4 @@ After a long failure of reads, repair resumes up to 5 s later.
 ## Tests
 
 `a_member_that_is_asked_again_for_what_it_is_reading_does_not_read_it_again`.
+`memory_and_messages_stay_level_while_all_drives_slowly_fail_reads_for_ten_minutes` has 108 to 124 readings under way in every minute. With the bug put back by hand, they rose from 200 to 2,113.

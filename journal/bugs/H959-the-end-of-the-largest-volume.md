@@ -26,4 +26,5 @@ Nothing.
 
 ## Tests
 
-`the_last_blocks_of_the_largest_volume_are_asked_about_like_any_others`, of the arithmetic, and the case `last_block_of_16t`, which `make test-cases` runs. The simulator does not yet have volumes of that size.
+`the_last_blocks_of_the_largest_volume_are_asked_about_like_any_others`, of the arithmetic, and the case `last_block_of_16t`, which `make test-cases` runs.
+The simulator's `the_end_is_overwritten_beside_a_full_node_and_one_that_is_down` met the same panic when the overflow was put back by hand.

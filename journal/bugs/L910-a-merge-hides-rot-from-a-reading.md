@@ -28,3 +28,4 @@ A reading pauses for one row between layers. The scrub's saved place is read in 
 ## Tests
 
 The three of `snapshots/rereads.rs`, which all fail without the fix. `merge_behind_a_sweep` now runs with no scrub, which had begun to find what its planted bug hides.
+The store's model (`everything/rot.rs`) and the simulator (`scenarios/rereads.rs`) each catch the planted `WalkGoesUpTheLayers`.

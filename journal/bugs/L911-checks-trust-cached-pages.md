@@ -33,3 +33,5 @@ One read of 4 KiB for each cached row in each round of the scrub.
 
 The tester's case passes with `revoke`. In its other form it waits for 40 blocks to be scrubbed, and gives up before the second round: the first now stops at each damaged page. With a longer wait it passes.
 We tried counting those blocks as scrubbed. The case then rots the other two copies at the instant of the finding, half a second before the last repair, so we took that back.
+
+The store's model (`everything/rot.rs`) and the simulator (`scenarios/rereads.rs`) each catch the planted `CheckTrustsCachedPage`.

@@ -31,6 +31,7 @@ Nothing. Blocks that an earlier release has marked beyond the end stay marked. G
 ## Tests
 
 `a_last_extent_that_was_lost_is_sound_once_the_volumes_own_blocks_are_written` has eight sizes, up to the largest. `a_source_gives_up_no_block_beyond_its_end` and `a_lost_block_is_mended_by_a_write_of_all_that_the_volume_has_of_it`.
-The cases `lost_blocks_beyond_the_end` and `last_sector_is_never_mended`. The store's random model and the simulator still have no volume of the largest size, nor one that ends within a block.
+The cases `lost_blocks_beyond_the_end` and `last_sector_is_never_mended`.
+The store's model of clones runs at eight odd sizes, and catches the planted `FillLosesBlocksBeyondTheEnd`. The simulator's `a_last_block_that_is_lost_everywhere…` failed when the agent's half was put back by hand.
 
 `space_that_is_added_reads_as_zeros_though_an_earlier_release_has_marked_it_as_lost` is expected to fail.

@@ -30,5 +30,6 @@ A node with ample memory may use more of it for rows. See [the decision](../row-
 ## Tests
 
 `store/tests/it/prices.rs` compares the ledger with volumes' sizes, with up to 128 snapshots. The cases `snapshots_take_unshown_room`, `revert_accepted_without_room` and `lone_clone_occupies_nothing`.
+The store's model (`everything/accounts.rs`) compares the ledger, the reports, reservations and the forecasts of deletions and reverts. It catches the planted `SizesLeaveOutRows`.
 
 `a_volume_says_what_it_takes_on_a_node_with_less_memory_than_its_target` is expected to fail.

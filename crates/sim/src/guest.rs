@@ -119,7 +119,7 @@ impl Pending {
 pub struct Guest {
     pub vm: usize,
     pub volumes: Vec<VolumeId>,
-    /// In sectors, as far as its host has been told.
+    /// In sectors from the window's start, as far as its host has been told.
     pub sizes: BTreeMap<VolumeId, u64>,
     pub author: Author,
     /// A migration's destination only reads until the VM resumes there.
@@ -314,8 +314,8 @@ impl Guest {
         sectors: Range<u64>,
     ) -> (u64, DiskKey, Io) {
         logbook.last_id += 1;
-        let (id, offset) = (logbook.last_id, sectors.start * SECTOR_BYTES);
-        let length = sectors.end * SECTOR_BYTES - offset;
+        let (id, length) = (logbook.last_id, (sectors.end - sectors.start) * SECTOR_BYTES);
+        let offset = logbook.history.window.first_byte() + sectors.start * SECTOR_BYTES;
         let io = match verb {
             Verb::Read => Io::Read { offset, length },
             Verb::Status => Io::Status { offset, length },

@@ -7,12 +7,13 @@ use baton_core::agent::{Agent, DiskKey, Event, Question, Standing};
 use baton_proto::admin::{AdminMessage, Command, CommandError, Done, Export};
 use baton_proto::{Generation, HostId, Message, Output, Party, Time};
 
-use crate::check::{Author, Verdict, Wiretap, require};
+use crate::check::{Author, SECTOR_BYTES, Verdict, Wiretap, require};
 use crate::clock::{Clock, NEVER};
 use crate::controller::CONTROL;
 use crate::dice::{Dice, ms, us};
-use crate::guest::{BLOCK_SECTORS, Guest, Load, Logbook};
+use crate::guest::{Guest, Load, Logbook};
 use crate::network::Input;
+use crate::window::Window;
 
 /// How long what the agent has learnt by itself may wait to be saved.
 const SAVE_DELAY: Duration = ms(500);
@@ -259,7 +260,10 @@ impl Host {
             let resumes_at = now + self.dice.span(us(100), ms(800));
             Guest::new(vm, volumes, Author { generation, run: self.run }, resumes_at)
         });
-        guest.sizes.extend(export.volumes.iter().map(|v| (v.id, v.size_blocks * BLOCK_SECTORS)));
+        for volume in &export.volumes {
+            let bytes = volume.size_bytes() - Window::for_size(volume.size_blocks).first_byte();
+            guest.sizes.insert(volume.id, bytes / SECTOR_BYTES);
+        }
         if export.claimed {
             guest.resumes_at = now;
         }

@@ -27,6 +27,7 @@ mod recorder;
 pub mod swarm;
 mod trace;
 mod traffic;
+mod window;
 mod work;
 mod world;
 

@@ -65,6 +65,11 @@ struct Setup {
     // placement or to the change of members (journal/zones.md).
     #[arg(long)]
     zones: bool,
+    /// Have volumes end within a block, or at 16 TiB
+    // It is off so that each seed that has failed still does what it did. Turn it on after a change to
+    // any arithmetic of blocks or sizes (journal/judges-of-rot-sizes-and-room.md).
+    #[arg(long)]
+    odd_sizes: bool,
 }
 
 impl Setup {
@@ -76,6 +81,7 @@ impl Setup {
             Self { calm: true, .. } => Clusters::Calm,
             Self { handovers: true, .. } => Clusters::HandingOver,
             Self { zones: true, .. } => Clusters::Zoned,
+            Self { odd_sizes: true, .. } => Clusters::OddSized,
             _ => Clusters::Any,
         };
         swarm::run_in(clusters, seed, trace)

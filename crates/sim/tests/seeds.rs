@@ -51,6 +51,11 @@ fn a_few_hundred_seeds_keep_every_promise_in_zones() {
 }
 
 #[test]
+fn a_few_hundred_seeds_keep_every_promise_at_the_oddest_and_largest_sizes() {
+    assert_all_hold(Clusters::OddSized, (0..200).into_par_iter());
+}
+
+#[test]
 fn a_target_that_is_not_told_the_zone_of_a_leaving_voter_is_caught() {
     assert_caught_in(Clusters::Zoned, Bug::LeavingZoneIsForgotten, Promise::SpareDomain);
 }

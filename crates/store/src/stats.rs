@@ -41,6 +41,8 @@ pub struct Stats {
     pub merging_layers: u64,
     /// Not a count, but how much of the log is in memory once that has its full length.
     pub cache_bytes: u64,
+    /// Not a count, but how many jobs wait for a drive's reads. Each may hold an extent in memory.
+    pub reading_jobs: u64,
     pub written_back_segments: u64,
     pub pages_written: u64,
     pub checkpoints: u64,

@@ -18,6 +18,7 @@ use self::snapshots::Frozen;
 pub use self::snapshots::Reading;
 use super::sectors::{SECTOR_BYTES, origin};
 use super::{Verdict, require};
+use crate::window::Window;
 
 /// Counts the history's events, so that no two are simultaneous.
 type Tick = u64;
@@ -130,6 +131,8 @@ impl Run {
 
 #[derive(Default)]
 pub struct History {
+    /// Sectors count from its start, and blocks from the volume's.
+    pub window: Window,
     tick: Tick,
     /// In order of id. Each volume's first is the zeros that it began with.
     changes: BTreeMap<VolumeId, Vec<Change>>,
@@ -241,8 +244,8 @@ impl History {
     pub fn end_status(&mut self, id: u64, allocated: &[Range<u64>]) -> Verdict {
         let (Operation { volume, sectors, .. }, begun) =
             self.reads.remove(&id).expect("it was begun");
-        let is_hole =
-            |sector: &u64| !allocated.iter().any(|run| run.contains(&(sector * SECTOR_BYTES)));
+        let byte = |sector: &u64| self.window.first_byte() + sector * SECTOR_BYTES;
+        let is_hole = |sector: &u64| !allocated.iter().any(|run| run.contains(&byte(sector)));
         let holes: Vec<_> = sectors.filter(is_hole).map(|sector| (sector, Some(0))).collect();
         let read = Run { begun, ended: self.tick() };
         self.judge(id, volume, read, &holes).map(drop)

@@ -15,6 +15,7 @@ use baton_proto::{
 
 use super::Upkeep;
 use super::snapshots::{Snapshots, Source};
+use crate::window::Window;
 
 #[derive(Default)]
 pub struct Catalog {
@@ -25,6 +26,9 @@ pub struct Catalog {
     pub founded_in: BTreeMap<VolumeId, [BootId; REPLICAS]>,
     pub marks: BTreeMap<DiskId, Mark>,
     pub volumes: BTreeMap<VolumeId, Volume>,
+    pub window: Window,
+    /// Of every volume.
+    pub overhang: baton_proto::Overhang,
     pub vms: Vec<Vm>,
     /// Grants whose hosts have yet to confirm that they have closed the exports.
     pub ended: Vec<Grant>,
@@ -111,7 +115,7 @@ impl Catalog {
             id: *id,
             name: id.to_string(),
             size_blocks: self.volumes[id].size_blocks,
-            overhang: Default::default(),
+            overhang: self.overhang,
             shards: self.volumes[id].placement.shards.to_vec(),
             limits: self.volumes[id].limits,
             limits_version: 0,

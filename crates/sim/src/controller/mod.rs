@@ -33,8 +33,8 @@ use self::upkeep::Overview;
 pub use self::upkeep::Upkeep;
 use crate::check::Verdict;
 use crate::dice::Dice;
-use crate::guest::VOLUME_BLOCKS;
 use crate::layout::Layout;
+use crate::window::Window;
 
 pub const CONTROL: Party = Party::Control(ControlId(0));
 
@@ -88,8 +88,14 @@ impl Controller {
         Ref::map(self.desk.borrow(), |desk| &desk.catalog)
     }
 
+    /// Before any volume is founded.
+    pub fn set_overhang(&mut self, overhang: baton_proto::Overhang) {
+        self.desk.borrow_mut().catalog.overhang = overhang;
+    }
+
     /// Adds a VM with a volume on each of these sets of shards.
     pub fn add_vm(&mut self, size_blocks: u64, placements: &[[ShardId; REPLICAS]]) {
+        self.desk.borrow_mut().catalog.window = Window::for_size(size_blocks);
         let mut volumes = Vec::new();
         for &shards in placements {
             let id = VolumeId(self.catalog().volumes.len() as u64 + 1);
@@ -252,12 +258,8 @@ impl Controller {
     /// Adds a VM for one of the clones that have their pins. It is as large as a volume can be.
     pub fn found_clone(&mut self, shards: [ShardId; REPLICAS]) -> Option<Source> {
         let source = self.desk.borrow_mut().catalog.snapshots.unfounded.pop()?;
-        self.add_volume(
-            source.clone,
-            VOLUME_BLOCKS.max(source.size_blocks),
-            shards,
-            Some(source.clone()),
-        );
+        let size_blocks = self.catalog().window.end_block().max(source.size_blocks);
+        self.add_volume(source.clone, size_blocks, shards, Some(source.clone()));
         self.desk.borrow_mut().catalog.vms.push(Vm::new(vec![source.clone]));
         self.run(|script| script.tend_clone(source.clone()));
         if self.catalog().upkeep.is_some() {

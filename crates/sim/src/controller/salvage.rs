@@ -35,7 +35,7 @@ impl Script {
         let (export, pin) = (new_pin(Some(host)), new_pin(None));
         amend(Record::Pin(export)).await;
         let grant = Grant { generation: export.generation, host };
-        let blocks = Blocks { first: 0, count: size_blocks as u32 };
+        let blocks = self.catalog().window.blocks(size_blocks);
         let runs = self.runs(remnant.slot, Op::Allocation { grant, blocks }).await?;
         let (mut data, mut lost) = (Vec::new(), Vec::new());
         let mut unread = Vec::from_iter(runs.into_iter().flat_map(pieces));
@@ -43,9 +43,7 @@ impl Script {
             match self.read_remnant(remnant.slot, grant, blocks).await? {
                 Some(bytes) => data.push((blocks, bytes)),
                 None if count == 1 => lost.push(blocks),
-                None => {
-                    unread.extend((first..first + count).map(|first| Blocks { first, count: 1 }))
-                }
+                None => unread.extend((0..count).map(|at| Blocks { first: first + at, count: 1 })),
             }
         }
         self.find(Finding::Frozen(Reading { snapshot, volume, size_blocks, data }, lost));

@@ -212,7 +212,8 @@ impl Script {
         let Some((size_blocks, blocks)) = sizes else { return Ok(()) };
         let vm = self.catalog().vm_of(id);
         if size_blocks < blocks {
-            self.commit(&[id], Record::Grow { blocks, overhang: Default::default() }).await;
+            let overhang = self.catalog().overhang;
+            self.commit(&[id], Record::Grow { blocks, overhang }).await;
             let grow = |volume: &mut Volume| volume.size_blocks = volume.size_blocks.max(blocks);
             self.catalog().volumes.entry(id).and_modify(grow);
         }
@@ -276,13 +277,14 @@ impl Script {
 
     fn founding(&self, id: VolumeId) -> Option<State> {
         let layout = self.0.borrow().layout;
-        let Catalog { volumes, disks, boots, founded_in, .. } = &mut *self.catalog();
+        let Catalog { volumes, disks, boots, founded_in, overhang, .. } = &mut *self.catalog();
         let volume = volumes.get_mut(&id)?;
         let [a, b, c] = volume
             .placement
             .shards
             .map(|shard| Some((shard, layout.rack_id(shard), *disks.get(&shard)?)));
         let mut state = State::new(volume.size_blocks, [a?, b?, c?]);
+        state.overhang = *overhang;
         let latest = volume.placement.shards.map(|shard| boots[&shard]);
         state.founded_in = *founded_in.entry(id).or_insert(latest);
         if let Some(Source { volume, snapshot, index, placement, base, .. }) = volume.source.clone()

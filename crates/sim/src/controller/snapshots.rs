@@ -116,7 +116,7 @@ impl Script {
         if self.pin(volume, pin).await? {
             let Reader::Host(host) = pin.reader else { unreachable!("a clone reads for itself") };
             let grant = Grant { generation: pin.generation, host };
-            let blocks = Blocks { first: 0, count: snapshot.size_blocks as u32 };
+            let blocks = self.catalog().window.blocks(snapshot.size_blocks);
             let mut data = Vec::new();
             for run in self.runs(volume, Op::Allocation { grant, blocks }).await? {
                 for blocks in pieces(run) {

@@ -12,6 +12,7 @@ mod lasting;
 mod old_disks;
 mod room;
 mod siblings;
+mod sizes;
 mod snapshots;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -34,6 +35,7 @@ use self::lasting::LastingFaults;
 use self::old_disks::OldDiskActs;
 use self::room::TightRoom;
 use self::siblings::SiblingActs;
+use self::sizes::OddSize;
 use self::snapshots::SnapshotActs;
 use crate::check::{Promise, Verdict, Violation};
 use crate::dice::{Dice, ms, us};
@@ -107,6 +109,8 @@ pub enum Clusters {
     HandingOver,
     /// Any acts, in clusters with zones above their racks. Some volumes begin in fewer than three.
     Zoned,
+    /// Any, with volumes that end within a block, or of 16 TiB with their guests at the end.
+    OddSized,
 }
 
 pub fn run(seed: u64, trace: Trace) -> Verdict<Tally> {
@@ -152,7 +156,9 @@ impl Swarm {
     fn new(clusters: Clusters, seed: u64, trace: Trace) -> Verdict<Self> {
         let handovers = (clusters == Clusters::HandingOver).then(|| Dice::new(!seed));
         let is_zoned = clusters == Clusters::Zoned;
-        let clusters = if handovers.is_some() || is_zoned { Clusters::Any } else { clusters };
+        let odd = (clusters == Clusters::OddSized).then(|| OddSize::new(seed));
+        let clusters =
+            if handovers.is_some() || is_zoned || odd.is_some() { Clusters::Any } else { clusters };
         let (mut dice, is_flat) = (Dice::new(seed), clusters == Clusters::Flat);
         let layout =
             if is_zoned { choose_zones(&mut dice) } else { choose_layout(&mut dice, is_flat) };
@@ -177,8 +183,10 @@ impl Swarm {
         let longest = dice.pick(&[ms(300), ms(1200), ms(1200), ms(4000)]);
         let load = choose_load(&mut dice);
         let size_blocks = if acts.contains(&Act::Grow) { EXTENT_BLOCKS - 2 } else { VOLUME_BLOCKS };
+        let OddSize { more_blocks, fewer_sectors } = odd.unwrap_or_default();
+        let size_blocks = size_blocks + more_blocks;
         let lasting_percent = match clusters {
-            Clusters::Any | Clusters::HandingOver | Clusters::Zoned => 25,
+            Clusters::Any | Clusters::HandingOver | Clusters::Zoned | Clusters::OddSized => 25,
             Clusters::Calm => 100,
             Clusters::WithoutSnapshots | Clusters::Flat => 0,
         };
@@ -188,6 +196,7 @@ impl Swarm {
         let tiny = baton_store::Config::tiny();
         let store = baton_store::Config { log_stay_bytes: 2 * tiny.slab_bytes, ..tiny };
         let mut world = World::with_store(dice.fork(), &shape, &store, trace)?;
+        world.cut_volumes_short(fewer_sectors);
         if !is_flat && dice.percent(60) {
             world.keep_up(Some(choose_upkeep(&mut dice)));
         }

@@ -53,7 +53,9 @@ impl TightRoom {
     /// Each volume becomes dense or sparse.
     fn write_data(&mut self, world: &mut World) -> Verdict {
         for volume in world.lasting_volumes() {
-            let blocks = world.state(volume).map_or(0, |it| it.size_blocks.min(VOLUME_BLOCKS));
+            let blocks =
+                world.state(volume).map_or(0, |it| it.size_blocks - world.window().first_block);
+            let blocks = blocks.min(VOLUME_BLOCKS);
             let (step, count) = self.0.pick(&[(64, 64), (16, 1), (64, 1)]);
             for first in (0..blocks).step_by(step) {
                 let end = blocks.min(first + count);

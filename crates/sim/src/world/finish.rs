@@ -7,7 +7,7 @@ use baton_proto::limits::IO_BLOCKS_MAX;
 use baton_proto::{Blocks, VolumeId};
 
 use super::{Fault, World};
-use crate::check::{Operation, Promise, Verdict, Violation, require};
+use crate::check::{Operation, Promise, SECTOR_BYTES, Verdict, Violation, require};
 use crate::dice::ms;
 use crate::disk::Ailments;
 use crate::guest::{BLOCK_SECTORS, Load, Verb};
@@ -61,6 +61,7 @@ impl World {
         for volume in self.volumes() {
             for blocks in self.written(volume) {
                 self.request(Verb::Read, volume, sectors(blocks));
+                let blocks = self.window().place(blocks);
                 for pid in self.shard_pids() {
                     let (node, index) = self.node_mut(pid);
                     if node.is_damaged() {
@@ -311,7 +312,7 @@ impl World {
         let size_blocks = self.controller.catalog().volumes[&volume].wanted_blocks;
         self.is_whole(volume)
             && state.size_blocks == size_blocks
-            && guest.is_some_and(|guest| guest.sizes[&volume] == size_blocks * BLOCK_SECTORS)
+            && guest.is_some_and(|guest| guest.sizes[&volume] == self.sectors_in(size_blocks))
             && state
                 .members
                 .iter()
@@ -336,9 +337,14 @@ impl World {
     fn compare(&mut self, pid: Pid, volume: VolumeId) -> Verdict {
         for blocks in self.written(volume) {
             self.logbook.last_id += 1;
+            // The rest of a last block must be zeros.
+            let end = self.sectors_in(self.controller.catalog().volumes[&volume].size_blocks);
+            let sectors = sectors(blocks).start..sectors(blocks).end.min(end);
+            let bytes = ((sectors.end - sectors.start) * SECTOR_BYTES) as usize;
             let (id, history) = (self.logbook.last_id, &mut self.logbook.history);
-            let read = Operation { volume, sectors: sectors(blocks), ..Operation::default() };
+            let read = Operation { volume, sectors, ..Operation::default() };
             history.begin_read(id, read);
+            let blocks = history.window.place(blocks);
             let (node, index) = (self.layout.machine_of(pid), self.layout.shard_of(pid).index);
             let (node, clock) = (&mut self.nodes[node], &self.processes[pid].clock);
             let Ok(payload) = node.examine(index, (&mut self.now, clock), volume, None, blocks)
@@ -349,10 +355,12 @@ impl World {
                 require!(Agreement, is_news, "shard {pid} can't read {blocks:?} of {volume}");
                 continue;
             };
-            let verdict = history.end_read(id, &payload.data);
+            let verdict = history.end_read(id, &payload.data[..bytes]);
             require!(
                 Agreement,
-                verdict.is_ok() && payload.is_intact(),
+                verdict.is_ok()
+                    && payload.is_intact()
+                    && payload.data[bytes..].iter().all(|it| *it == 0),
                 "on shard {pid}, {verdict:?}"
             );
         }

@@ -11,19 +11,20 @@ use baton_plan::moves::is_vacated;
 use baton_proto::admin::{Command, Limits};
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::{Envelope, PeerMessage};
-use baton_proto::{HostId, Message, Op, Party, Request, State, Time, VolumeId};
+use baton_proto::{HostId, Message, Op, Party, Request, Since, State, Time, VolumeId, in_bytes};
 use baton_store::Config;
 
 use super::{Role, World};
-use crate::check::{Verdict, require};
+use crate::check::{SECTOR_BYTES, Verdict, require};
 use crate::controller::{Plan, Upkeep};
 use crate::dice::{Dice, ms};
-use crate::guest::{BLOCK_SECTORS, Guest, Load, VOLUME_BLOCKS, VOLUME_SECTORS, Verb};
+use crate::guest::{BLOCK_SECTORS, Guest, Load, VOLUME_SECTORS, Verb};
 use crate::layout::Layout;
 use crate::network::Pid;
 use crate::node::{Drives, SimStore};
 use crate::trace::Trace;
 use crate::traffic::Traffic;
+use crate::window::Window;
 
 pub struct Shape {
     pub nodes: usize,
@@ -57,13 +58,33 @@ impl World {
             world.controller.add_vm(shape.size_blocks, &placements.collect::<Vec<_>>());
             world.begin(vm, world.host_pids().start + vm % shape.hosts, Plan::Attach);
         }
+        world.logbook.history.window = world.controller.catalog().window;
         for volume in world.volumes() {
-            world
-                .logbook
-                .history
-                .add_volume(volume, VOLUME_SECTORS.max(shape.size_blocks * BLOCK_SECTORS));
+            let sectors = world.sectors_to_judge(shape.size_blocks);
+            world.logbook.history.add_volume(volume, sectors);
         }
         Ok(world)
+    }
+
+    /// Every volume ends so many sectors before the end of its last block. The world must not have run yet.
+    pub fn cut_volumes_short(&mut self, sectors: u64) {
+        assert!(self.now == Time(0) && sectors < BLOCK_SECTORS);
+        self.controller.set_overhang(Since((sectors * SECTOR_BYTES) as u16));
+    }
+
+    /// How many a guest can use, of a volume of this size.
+    pub fn sectors_in(&self, size_blocks: u64) -> u64 {
+        let bytes = in_bytes(size_blocks, self.controller.catalog().overhang);
+        (bytes - self.window().first_byte()) / SECTOR_BYTES
+    }
+
+    /// Those of all the blocks that it has, or may grow to.
+    pub(super) fn sectors_to_judge(&self, size_blocks: u64) -> u64 {
+        VOLUME_SECTORS.max(self.sectors_in(size_blocks).next_multiple_of(BLOCK_SECTORS))
+    }
+
+    pub(crate) fn window(&self) -> Window {
+        self.logbook.history.window
     }
 
     pub fn wait_until_attached(&mut self) -> Verdict {
@@ -163,8 +184,9 @@ impl World {
 
     pub fn grow(&mut self, volume: VolumeId, by_blocks: u64) {
         self.trace.note(self.now, format_args!("ACT grow {volume} by {by_blocks}"));
+        let most = self.window().end_block();
         self.controller.change(volume, |volume| {
-            volume.wanted_blocks = VOLUME_BLOCKS.min(volume.wanted_blocks + by_blocks);
+            volume.wanted_blocks = most.min(volume.wanted_blocks + by_blocks);
         });
         self.wake_all();
     }

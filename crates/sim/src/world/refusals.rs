@@ -56,7 +56,8 @@ impl World {
         }
         self.refusals.look_at = now + LOOK_INTERVAL;
         for volume in self.volumes() {
-            for extent in 0..(VOLUME_BLOCKS / EXTENT_BLOCKS) as Extent {
+            let first = (self.window().first_block / EXTENT_BLOCKS) as Extent;
+            for extent in first..first + (VOLUME_BLOCKS / EXTENT_BLOCKS) as Extent {
                 let Some(state) = self.state(volume) else { continue };
                 let members = state.members.iter().map(|it| self.layout.pid_of(it.shard));
                 let lacks: Vec<_> =

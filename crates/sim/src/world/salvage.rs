@@ -10,7 +10,7 @@ use super::finish::REPAIR;
 use super::{Fault, World};
 use crate::check::{Verdict, require};
 use crate::dice::{Dice, ms, us};
-use crate::guest::{BLOCK_SECTORS, Load, Verb};
+use crate::guest::{Load, Verb};
 use crate::network::Pid;
 
 impl World {
@@ -240,7 +240,7 @@ impl World {
         );
         if self.logbook.data_was_lost {
             let size_blocks = self.state(volume).expect("it is running").size_blocks;
-            self.request(Verb::Trim, volume, 0..size_blocks * BLOCK_SECTORS);
+            self.request(Verb::Trim, volume, 0..self.sectors_in(size_blocks));
             self.run_for(ms(61_000))?;
         }
         Ok(())

@@ -4,13 +4,12 @@ use baton_core::store::prelude::*;
 use baton_proto::fetch::{Fetch, Step, View};
 use baton_proto::limits::REPLICAS;
 use baton_proto::peer::PeerMessage;
-use baton_proto::{Blocks, Message, Snapshot, SnapshotId, VolumeId};
+use baton_proto::{Message, Snapshot, SnapshotId, VolumeId};
 
 use super::finish::REPAIR;
 use super::{Fault, World};
 use crate::check::{Author, Fate, Operation, Reading, Verdict, require};
 use crate::controller::{Finding, Plan, pieces};
-use crate::guest::{BLOCK_SECTORS, VOLUME_SECTORS};
 use crate::network::Pid;
 
 impl World {
@@ -87,7 +86,7 @@ impl World {
         let source = self.controller.found_clone(shards)?;
         let (clone, id) = (source.clone, source.snapshot);
         self.trace.note(self.now, format_args!("ACT found {clone} on {shards:?}, from {id}"));
-        let sectors = VOLUME_SECTORS.max(source.size_blocks * BLOCK_SECTORS);
+        let sectors = self.sectors_to_judge(source.size_blocks);
         self.logbook.history.add_clone(clone, sectors, id, source.volume);
         self.own_work.clones += 1;
         self.begin(self.vm_of(clone), host, Plan::Attach);
@@ -188,7 +187,7 @@ impl World {
                 let store = self.store(pid).expect("all are running");
                 let snapshot = store.state(volume).and_then(|it| it.snapshots.get(id));
                 require!(TrueSnapshots, snapshot.is_some(), "shard {pid} lacks {id} of {volume}");
-                let all = Blocks { first: 0, count: size_blocks as u32 };
+                let all = self.window().blocks(size_blocks);
                 let runs = store.allocated_in(volume, snapshot.expect("just required"), all);
                 let (node, index) = (self.layout.machine_of(pid), self.layout.shard_of(pid).index);
                 let (node, clock) = (&mut self.nodes[node], &self.processes[pid].clock);
@@ -230,8 +229,7 @@ impl World {
                 return false;
             };
             let wanted = all.iter().filter(|(of, _)| *of == volume).count();
-            let runs =
-                store.allocated(volume, Blocks { first: 0, count: state.size_blocks as u32 });
+            let runs = store.allocated(volume, self.window().blocks(state.size_blocks));
             let own_bytes = runs.iter().map(|run| run.bytes() as u64).sum::<u64>();
             state.snapshots.kept().len() == wanted
                 && state.snapshots.pins().is_empty()

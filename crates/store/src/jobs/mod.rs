@@ -31,6 +31,7 @@ use std::time::Duration;
 use baton_core::store::{Incomplete, StoreEvent, Ticket};
 use baton_proto::limits::{BLOCK_BYTES, EXTENT_BLOCKS};
 use baton_proto::peer::{Content, Gaps, Patch, PatchBlock, Space, Want};
+use baton_proto::planted::Bug;
 use baton_proto::{Blocks, Extent, Index, Payload, Sectors, Since, SnapshotId, VolumeId, checksum};
 use bytes::Bytes;
 use lru::LruCache;
@@ -374,6 +375,11 @@ impl Jobs {
             || self.unreadable.pages(id, row.extent()).any(|it| it == row)
     }
 
+    /// How many wait for a drive.
+    pub fn reading(&self) -> u64 {
+        self.reading.len() as u64
+    }
+
     pub fn has_unread(&self, volume: VolumeId, extent: Extent) -> bool {
         self.unreadable.has_any(volume, extent)
     }
@@ -401,7 +407,8 @@ impl Jobs {
         if let Task::Merge(..) = job.task {
             rows.extend(self.unreadable.rotten_pages(job.key.0, job.key.1.extent()));
         }
-        let checks_page = matches!(job.task, Task::Check(_, blocks) if blocks.contains(0));
+        let checks_page = matches!(job.task, Task::Check(_, blocks) if blocks.contains(0))
+            && !Bug::CheckTrustsCachedPage.is_planted();
         let mut missing = Vec::new();
         for &row in &rows {
             let page = volume.map().extent(row).row.page;

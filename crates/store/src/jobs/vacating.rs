@@ -68,6 +68,26 @@ impl Places {
 }
 
 impl Jobs {
+    /// Whether the row has a page, home or cell on a draining drive, with nothing damaged or unreadable in it.
+    pub fn may_drain_any_of<Q: Queue>(
+        &self,
+        engine: &Engine<Q>,
+        key @ (id, row): ExtentKey,
+    ) -> bool {
+        let (volume, must_move) =
+            (engine.index().volume(id), |it: Unit| !engine.lease().is_active(it.drive));
+        let extent = volume.map().extent(row);
+        let bad = volume.replica().missing_blocks.damaged(row) | self.unreadable.blocks(key);
+        let is_sound = |home| {
+            (Places { homes: vec![home], loose: Bits::NONE }.blocks(extent) & bad).is_empty()
+        };
+        let Places { homes, loose } = Places::of(extent, must_move);
+        self.unreadable.pages(id, row.extent()).all(|it| it != row)
+            && (extent.row.page.is_some_and(|it| must_move(it.unit))
+                || !(loose & !bad).is_empty()
+                || homes.into_iter().any(is_sound))
+    }
+
     pub(super) fn rewrite<Q: Queue>(
         &mut self,
         engine: &mut Engine<Q>,

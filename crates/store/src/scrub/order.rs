@@ -3,6 +3,7 @@
 //! A merge moves blocks only to a lower layer. So those that have yet to be read stay ahead of the walk,
 //! whatever is merged meanwhile.
 
+use baton_proto::planted::Bug;
 use baton_proto::{Extent, Index, VolumeId};
 
 use crate::index::{self, Volume};
@@ -13,6 +14,10 @@ pub const TOP: RowId = RowId((Layer::MAX as u64) << Extent::BITS);
 
 /// The volume's first row from this place on.
 pub fn next_row(volume: &Volume, from: RowId) -> Option<RowId> {
+    if Bug::WalkGoesUpTheLayers.is_planted() {
+        let from = if from == TOP { RowId::default() } else { from };
+        return Some(volume.map().extents(from).next()?.0);
+    }
     let mut layers = volume.replica().layers.within(0..Index::MAX);
     layers.find_map(|layer| {
         let first = match layer.cmp(&from.layer()) {

@@ -4,6 +4,7 @@ mod model;
 
 use baton_core::store::Vote;
 use baton_core::store::prelude::*;
+use baton_proto::limits::VOLUME_BLOCKS_MAX;
 use baton_proto::peer::Content;
 use baton_proto::{AsOf, Base, BaseId, Blocks, ReplicaId, SnapshotId, VolumeId};
 use baton_store::drive::{Operation, Queue};
@@ -27,8 +28,19 @@ pub fn add_clone_with<Q: Queue>(rig: &mut Rig<Q>, clone: VolumeId, extents: &Roa
 
 /// The same, with the room that the base is said to take.
 fn add_clone_of<Q: Queue>(rig: &mut Rig<Q>, clone: VolumeId, extents: &RoaringBitmap, bytes: u64) {
+    add_sized_clone(rig, clone, extents, (bytes, VOLUME_BLOCKS_MAX));
+}
+
+/// The same, with the clone's own size too.
+fn add_sized_clone<Q: Queue>(
+    rig: &mut Rig<Q>,
+    clone: VolumeId,
+    extents: &RoaringBitmap,
+    (bytes, size_blocks): (u64, u64),
+) {
     let as_of = AsOf::Detached { highest: Default::default(), last_change: 5 };
-    let (base, state) = (Base { id: BaseId { volume: SOURCE, as_of }, bytes }, owned_state(0));
+    let (base, mut state) = (Base { id: BaseId { volume: SOURCE, as_of }, bytes }, owned_state(0));
+    state.size_blocks = size_blocks;
     let state = state.clone().cloned_from(SOURCE, SnapshotId(1), 6, state.placement);
     let state = state.sharing(Some(base));
     let mut founding = state.clone();

@@ -1,8 +1,7 @@
 //! The real disk.
 
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -13,6 +12,7 @@ use baton_store::Config;
 use baton_store::drive::{Buffer, Device, FileDevice, FileQueue, Operation, Queue, Slowdown};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use crate::file_system::{FileSystem, used_bytes};
 use crate::rig::{Rig, Setup, payload};
 use crate::space::EMPTY_BYTES;
 
@@ -38,11 +38,6 @@ fn filled(folder: &Path, queue: NewQueue) -> Rig<FileQueue> {
         rig.flush();
     }
     rig
-}
-
-fn used_bytes(folder: &Path) -> u64 {
-    let files = folder.read_dir().unwrap();
-    files.map(|file| 512 * file.unwrap().metadata().unwrap().blocks()).sum()
 }
 
 #[test]
@@ -162,36 +157,6 @@ fn opening_leaves_nothing_in_the_page_cache_that_could_pass_for_durable() {
     assert_ne!(blocks_read(), before);
 }
 
-/// It needs root, as the tests with loop devices do.
-struct FileSystem(tempfile::TempDir);
-
-impl FileSystem {
-    fn mount(kind: &str) -> Self {
-        let (image, folder) =
-            (tempfile::NamedTempFile::new().unwrap(), tempfile::tempdir().unwrap());
-        image.as_file().set_len(if kind == "xfs" { 300 << 20 } else { 128 << 20 }).unwrap();
-        let script = format!(r#"/sbin/mkfs.{kind} -q "$0" && mount -o loop "$0" "$1""#);
-        let ran =
-            Command::new("sh").args(["-c", &script]).args([image.path(), folder.path()]).output();
-        assert!(ran.as_ref().is_ok_and(|it| it.status.success()), "{ran:?}");
-        Self(folder)
-    }
-
-    fn fill(&self) {
-        let mut filler = std::fs::File::create(self.0.path().join("filler")).unwrap();
-        for bytes in [1 << 20, 4096, 4096] {
-            while filler.write_all(&vec![1; bytes]).is_ok() {}
-            rustix::fs::syncfs(&filler).unwrap();
-        }
-    }
-}
-
-impl Drop for FileSystem {
-    fn drop(&mut self) {
-        let _ = Command::new("umount").arg("--lazy").arg(self.0.path()).status();
-    }
-}
-
 /// H282.
 #[test]
 fn reserved_room_can_be_overwritten_on_a_full_btrfs() {
@@ -207,13 +172,13 @@ fn an_earlier_releases_files_can_be_overwritten_on_a_full_btrfs() {
     let mut write = Operation::Write { offset: 0, buffer, durable: true };
     FileDevice::open(original.path()).unwrap().run(&mut write).unwrap();
     for file in std::fs::read_dir(&original).unwrap().map(Result::unwrap) {
-        std::fs::copy(file.path(), btrfs.0.path().join(file.file_name())).unwrap();
+        std::fs::copy(file.path(), btrfs.path().join(file.file_name())).unwrap();
     }
     overwrite_when_full(&btrfs);
 }
 
 fn overwrite_when_full(file_system: &FileSystem) {
-    let device = FileDevice::open(file_system.0.path()).unwrap();
+    let device = FileDevice::open(file_system.path()).unwrap();
     let write = |mib: u64| {
         let buffer = Buffer::zeroed(1 << 20).into();
         device.run(&mut Operation::Write { offset: mib << 20, buffer, durable: true })
@@ -233,7 +198,7 @@ fn reserved_room_can_be_overwritten_on_a_full_xfs() {
 #[test]
 fn a_full_xfs_grants_the_room_that_a_drive_has_and_none_that_it_lacks_or_shares() {
     let xfs = FileSystem::mount("xfs");
-    let folder = xfs.0.path().join("drive");
+    let folder = xfs.path().join("drive");
     std::fs::create_dir(&folder).unwrap();
     let device = FileDevice::open(&folder).unwrap();
     let allocate = |mib: std::ops::Range<u64>| {
@@ -246,7 +211,7 @@ fn a_full_xfs_grants_the_room_that_a_drive_has_and_none_that_it_lacks_or_shares(
     };
     write(6);
     let mut copy = Command::new("cp");
-    copy.arg("--reflink=always").args([folder.join("homes-0"), xfs.0.path().join("copy")]);
+    copy.arg("--reflink=always").args([folder.join("homes-0"), xfs.path().join("copy")]);
     assert!(copy.status().unwrap().success());
     allocate(1..4).unwrap();
     write(2);
@@ -260,7 +225,7 @@ fn a_full_xfs_grants_the_room_that_a_drive_has_and_none_that_it_lacks_or_shares(
 #[test]
 fn a_store_that_is_restarted_on_a_full_xfs_goes_on_committing() {
     let xfs = FileSystem::mount("xfs");
-    let folder = xfs.0.path().join("drive");
+    let folder = xfs.path().join("drive");
     std::fs::create_dir(&folder).unwrap();
     let blocks = Blocks { first: 0, count: 16 };
     let mut rig = open(&folder, FileQueue::new, Config::tiny());

@@ -74,7 +74,7 @@ impl History {
     pub fn read_remnant(&mut self, reading: &Reading, lost: &[Blocks]) -> Verdict {
         let mut found = self.writes_in(reading)?;
         for block in lost.iter().flat_map(|it| it.range()) {
-            found[(block * BLOCK_SECTORS) as usize..][..BLOCK_SECTORS as usize].fill(u64::MAX);
+            found[self.sector_of(block) as usize..][..BLOCK_SECTORS as usize].fill(u64::MAX);
         }
         self.begin_snapshot(reading.snapshot);
         let frozen = self.snapshots.get_mut(&reading.snapshot).expect("it was just begun");
@@ -100,12 +100,16 @@ impl History {
         Ok(())
     }
 
+    fn sector_of(&self, block: u64) -> u64 {
+        (block - self.window.first_block) * BLOCK_SECTORS
+    }
+
     /// The write that each sector has, or 0.
     fn writes_in(&self, reading: &Reading) -> Verdict<Vec<u64>> {
         let &Reading { snapshot: id, volume, size_blocks, .. } = reading;
-        let mut found = vec![0; (size_blocks * BLOCK_SECTORS) as usize];
+        let mut found = vec![0; self.sector_of(size_blocks) as usize];
         for (blocks, data) in &reading.data {
-            let sectors = blocks.range().start * BLOCK_SECTORS..;
+            let sectors = self.sector_of(blocks.range().start)..;
             for (sector, bytes) in sectors.zip(data.chunks(SECTOR_BYTES as usize)) {
                 let write = self.origin(bytes, volume, sector);
                 require!(
@@ -125,7 +129,8 @@ impl History {
         else {
             return Ok(());
         };
-        let is_told = |sector| runs.iter().any(|it| it.range().contains(&(sector / BLOCK_SECTORS)));
+        let block = |sector| self.window.first_block + sector / BLOCK_SECTORS;
+        let is_told = |sector| runs.iter().any(|it| it.range().contains(&block(sector)));
         let differs = |sector: &u64| {
             before.get(*sector as usize).copied().unwrap_or(0) != after[*sector as usize]
         };

@@ -31,6 +31,9 @@ impl Volume {
 
     /// The most that it adds to its node's use: what it holds, or the price of its rows if that is more.
     pub fn charged_bytes(&self, price: RowPrice) -> u64 {
+        if Bug::SizesLeaveOutRows.is_planted() {
+            return self.held_bytes();
+        }
         let rows = price.bytes(self.map.tally().data_rows, self.charged_rows());
         self.held_bytes().max(rows + self.stated_base_bytes())
     }
