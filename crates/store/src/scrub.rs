@@ -5,11 +5,13 @@
 //!   then be newer than the index, or be another's.
 //! - A reread checks one copy at full speed, before it is relied on as the only one. It does the same
 //!   for a base, before a new clone lets go of its snapshot.
+//! - A [`recheck`] reads what any of those had to leave out for a bad page.
 //! - A drain moves whatever is on a draining drive.
 //!
 //! The round and a reread pass each row once, in an [`order`] from which no merge can hide a block.
 
 mod order;
+mod recheck;
 mod round;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +19,7 @@ use std::time::Duration;
 
 use baton_proto::{Time, VolumeId};
 
+use self::recheck::Recheck;
 use self::round::Round;
 use crate::bits::Bits;
 use crate::drive::Queue;
@@ -37,6 +40,7 @@ pub struct Scrub {
     unverified: Option<ExtentKey>,
     verifying: Permit,
     rereads: BTreeMap<VolumeId, Reread>,
+    recheck: Recheck,
     /// The clones that have had their bases reread since the start.
     checked_heirs: BTreeSet<VolumeId>,
     drain_cursor: ExtentKey,
@@ -71,9 +75,15 @@ impl Scrub {
         self.rereads.remove(&volume);
     }
 
-    /// Whether the pass that [`begin_reread`](Self::begin_reread) has asked for has yet to end.
-    pub fn is_rereading(&self, volume: VolumeId) -> bool {
+    /// Whether the pass that [`begin_reread`](Self::begin_reread) has asked for has yet to end. A repair
+    /// may make that true again.
+    pub fn is_rereading(&self, jobs: &Jobs, volume: VolumeId) -> bool {
         self.rereads.get(&volume).is_some_and(|it| it.is_asked_for)
+            || self.is_rechecking(jobs, volume)
+    }
+
+    pub fn is_rechecking(&self, jobs: &Jobs, volume: VolumeId) -> bool {
+        self.recheck.is_due(jobs, volume)
     }
 
     /// Whether a whole reread of the base has begun and ended since the first call for this heir.
@@ -114,7 +124,8 @@ impl Scrub {
         fold: &mut Fold,
     ) -> Option<Time> {
         let check_at = self.round.step(now, engine, jobs, fold);
-        let has_more = self.verify(engine, jobs) | self.reread(engine, jobs);
+        let has_more =
+            self.verify(engine, jobs) | self.reread(engine, jobs) | self.recheck.step(engine, jobs);
         [check_at, has_more.then_some(now), self.drain(now, engine, jobs, fold)]
             .into_iter()
             .flatten()

@@ -380,6 +380,15 @@ impl Jobs {
         self.reading.len() as u64
     }
 
+    /// Whether a check has stopped at a bad page of this volume, which is no longer in its way.
+    pub fn has_checkable(&self, volume: VolumeId) -> bool {
+        self.unreadable.has_checkable(volume)
+    }
+
+    pub fn take_checkable(&mut self) -> Option<(VolumeId, Extent)> {
+        self.unreadable.take_checkable()
+    }
+
     pub fn has_unread(&self, volume: VolumeId, extent: Extent) -> bool {
         self.unreadable.has_any(volume, extent)
     }
@@ -638,7 +647,10 @@ impl Jobs {
                 patch: nothing(Want { extent, ..Want::default() }),
             },
             Task::Merge(ticket, _) => StoreEvent::Merged { ticket, volume },
-            Task::Check(_, blocks) => return self.note_checked(engine, key, blocks),
+            Task::Check(_, blocks) => {
+                self.unreadable.add_unchecked(volume, extent);
+                return self.note_checked(engine, key, blocks);
+            }
             Task::Lengthen(_)
             | Task::Vacate(..)
             | Task::Rewrite(..)

@@ -7,7 +7,7 @@
 //! A page that *seems rotten* is kept in the same way, since its drive may only be wrong for a while.
 //! But nobody waits for it: like a damaged block, it counts as lost for as long as it reads wrong.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_proto::peer::Gaps;
@@ -22,7 +22,13 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Times are the store's uptime, which a jump of the clock doesn't advance.
 #[derive(Default)]
-pub struct Unreadable(BTreeMap<(VolumeId, Extent, Layer), Copies>);
+pub struct Unreadable {
+    copies: BTreeMap<(VolumeId, Extent, Layer), Copies>,
+    /// The extents in which a check has stopped at one of these pages.
+    unchecked: BTreeSet<(VolumeId, Extent)>,
+    /// Those that no such page is left in, so that they can be [checked again](crate::scrub).
+    checkable: BTreeSet<(VolumeId, Extent)>,
+}
 
 /// Each with the time of its first failure.
 #[derive(Default)]
@@ -45,20 +51,25 @@ impl Copies {
 
 impl Unreadable {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.copies.is_empty()
     }
 
     /// In order, each once.
     pub fn extents(&self, volume: VolumeId, from: Extent) -> impl Iterator<Item = Extent> {
         let first_from = move |from| {
-            let mut rows = self.0.range((volume, from, BOTTOM)..=(volume, Extent::MAX, Layer::MAX));
+            let mut rows =
+                self.copies.range((volume, from, BOTTOM)..=(volume, Extent::MAX, Layer::MAX));
             rows.next().map(|((_, extent, _), _)| *extent)
         };
         std::iter::successors(first_from(from), move |extent| first_from(extent + 1))
     }
 
     pub fn blocks(&self, key: ExtentKey) -> Bits {
-        self.0.get(&by_extent(key)).into_iter().flat_map(|it| it.blocks.keys().copied()).collect()
+        self.copies
+            .get(&by_extent(key))
+            .into_iter()
+            .flat_map(|it| it.blocks.keys().copied())
+            .collect()
     }
 
     pub fn blocks_in_any_layer(&self, volume: VolumeId, extent: Extent) -> Bits {
@@ -94,7 +105,7 @@ impl Unreadable {
         seems_rotten: bool,
         now: Duration,
     ) -> bool {
-        let copies = self.0.entry(by_extent(key)).or_default();
+        let copies = self.copies.entry(by_extent(key)).or_default();
         let is_news = copies.page.is_none_or(|(known, _)| known != page);
         if is_news {
             (copies.page, copies.elsewhere) = (Some((page, now)), Gaps::new());
@@ -103,16 +114,29 @@ impl Unreadable {
         is_news
     }
 
+    /// A check has stopped at a page that has been added.
+    pub fn add_unchecked(&mut self, volume: VolumeId, extent: Extent) {
+        self.unchecked.insert((volume, extent));
+    }
+
+    pub fn has_checkable(&self, volume: VolumeId) -> bool {
+        self.checkable.range((volume, 0)..=(volume, Extent::MAX)).next().is_some()
+    }
+
+    pub fn take_checkable(&mut self) -> Option<(VolumeId, Extent)> {
+        self.checkable.pop_first()
+    }
+
     /// For a page that has been added. Returns all such versions so far.
     pub fn add_elsewhere(&mut self, key: ExtentKey, versions: Gaps) -> Gaps {
-        let known = &mut self.0.entry(by_extent(key)).or_default().elsewhere;
+        let known = &mut self.copies.entry(by_extent(key)).or_default().elsewhere;
         *known = union([&known[..], &versions].concat());
         known.clone()
     }
 
     /// Returns whether that is news.
     pub fn add_block(&mut self, key: ExtentKey, block: u8, slot: Slot, now: Duration) -> bool {
-        let blocks = &mut self.0.entry(by_extent(key)).or_default().blocks;
+        let blocks = &mut self.copies.entry(by_extent(key)).or_default().blocks;
         let is_news = blocks.get(&block).is_none_or(|(known, _)| *known != slot);
         if is_news {
             blocks.insert(block, (slot, now));
@@ -130,10 +154,12 @@ impl Unreadable {
             copies.page = None;
             copies.blocks.retain(|block, (slot, _)| view.slot(*block) == *slot);
         });
+        self.note_if_checkable(key.0, key.1.extent());
     }
 
     pub fn forget_row(&mut self, key: ExtentKey) {
-        self.0.remove(&by_extent(key));
+        self.copies.remove(&by_extent(key));
+        self.note_if_checkable(key.0, key.1.extent());
     }
 
     /// The row has given the blocks that it `held` to the one below, which is left with this page. What
@@ -145,8 +171,8 @@ impl Unreadable {
         held: Bits,
         page: Option<PagePointer>,
     ) {
-        let [upper, mut lower] =
-            [key, (key.0, below)].map(|key| self.0.remove(&by_extent(key)).unwrap_or_default());
+        let [upper, mut lower] = [key, (key.0, below)]
+            .map(|key| self.copies.remove(&by_extent(key)).unwrap_or_default());
         let is_kept = |it: &(PagePointer, Duration)| Some(it.0) == page;
         lower.page = lower.page.filter(is_kept);
         if upper.page.as_ref().is_some_and(is_kept) {
@@ -156,8 +182,9 @@ impl Unreadable {
         lower.blocks.retain(|block, _| !held.contains(*block));
         lower.blocks.extend(upper.blocks);
         if lower.page.is_some() || !lower.blocks.is_empty() {
-            self.0.insert(by_extent((key.0, below)), lower);
+            self.copies.insert(by_extent((key.0, below)), lower);
         }
+        self.note_if_checkable(key.0, below.extent());
     }
 
     pub fn forget(&mut self, volume: VolumeId) {
@@ -165,19 +192,32 @@ impl Unreadable {
     }
 
     pub fn forget_rows(&mut self, volume: VolumeId, which: impl Fn(RowId) -> bool) {
-        self.0.retain(|&(id, extent, layer), _| id != volume || !which(RowId::new(layer, extent)));
+        self.copies
+            .retain(|&(id, extent, layer), _| id != volume || !which(RowId::new(layer, extent)));
+        let unchecked = self.unchecked.range((volume, 0)..=(volume, Extent::MAX));
+        for (_, extent) in Vec::from_iter(unchecked.copied()) {
+            self.note_if_checkable(volume, extent);
+        }
+    }
+
+    fn note_if_checkable(&mut self, volume: VolumeId, extent: Extent) {
+        let key = (volume, extent);
+        if self.unchecked.contains(&key) && self.pages(volume, extent).next().is_none() {
+            self.unchecked.remove(&key);
+            self.checkable.insert(key);
+        }
     }
 
     fn rows(&self, volume: VolumeId, extent: Extent) -> impl Iterator<Item = (RowId, &Copies)> {
-        let rows = self.0.range((volume, extent, BOTTOM)..=(volume, extent, Layer::MAX));
+        let rows = self.copies.range((volume, extent, BOTTOM)..=(volume, extent, Layer::MAX));
         rows.map(move |((.., layer), copies)| (RowId::new(*layer, extent), copies))
     }
 
     fn edit(&mut self, key: ExtentKey, change: impl FnOnce(&mut Copies)) {
-        let Some(copies) = self.0.get_mut(&by_extent(key)) else { return };
+        let Some(copies) = self.copies.get_mut(&by_extent(key)) else { return };
         change(copies);
         if copies.page.is_none() && copies.blocks.is_empty() {
-            self.0.remove(&by_extent(key));
+            self.copies.remove(&by_extent(key));
         }
     }
 }

@@ -134,6 +134,39 @@ fn the_scrub_and_a_reread_find_a_damaged_page_though_a_good_copy_is_cached() {
     }
 }
 
+/// L1601. The page has rotted, and the block is newer. Or the page fails only while the reading passes.
+#[test]
+fn a_copy_does_not_pass_for_whole_with_a_rotten_block_behind_a_bad_page() {
+    for has_rotted in [true, false] {
+        let config = Config { scrub_rest: Duration::from_secs(1_000_000), ..Config::tiny() };
+        let [mut rig, mut peer] = [(); 2].map(|()| {
+            let mut rig = Rig::open(vec![MemoryDisk::new(1)], config.clone()).unwrap();
+            rig.create(VOLUME);
+            rig.commit(VOLUME, Blocks { first: 0, count: 64 }, 10);
+            pass_a_checkpoint(&mut rig);
+            rig.commit(VOLUME, Blocks { first: 100, count: 1 }, 500);
+            rig
+        });
+        let page = find_page(&rig.drive(), 10);
+        damage(&mut rig.drive(), if has_rotted { 500 } else { 11 });
+        if has_rotted {
+            rig.drive().flip_bit(page)
+        } else {
+            rig.drive().unreadable = Some(page)
+        }
+        rig.store.set_rereading(VOLUME, true);
+        rig.wait_until("the reading", |store| !store.is_rereading(VOLUME));
+        rig.drive().unreadable = None;
+        while let Some(want) = rig.store.next_missing_block(VOLUME, 0) {
+            let patch = peer.gather(VOLUME, want);
+            rig.merge(VOLUME, patch);
+            rig.wait_until("the reading", |store| !store.is_rereading(VOLUME));
+        }
+        assert_eq!(rig.read(VOLUME, FIRST), Ok(payload(10, 4)));
+        assert_eq!(rig.read(VOLUME, Blocks { first: 100, count: 1 }), Ok(payload(500, 1)));
+    }
+}
+
 #[test]
 fn a_damaged_page_becomes_a_gap_that_a_replica_without_the_later_writes_can_fill() {
     let [mut rig, mut peer] = [(); 2].map(|()| with_two_writes());

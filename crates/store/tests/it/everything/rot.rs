@@ -29,6 +29,10 @@ impl World {
         self.stores.iter().map(|it| of(it.stats())).sum()
     }
 
+    fn is_rereading(&self) -> bool {
+        self.volumes.iter().any(|it| self.stores[it.shard].is_rereading(it.id))
+    }
+
     fn add_layers(&mut self) {
         for at in 0..self.volumes.len() {
             for _ in 0..self.random.random_range(1..=3) {
@@ -100,7 +104,7 @@ impl World {
         self.volumes.iter().for_each(|it| self.stores[it.shard].set_rereading(it.id, true));
         self.wait_until("the reading", |world| {
             delete(world);
-            world.volumes.iter().all(|it| !world.stores[it.shard].is_rereading(it.id))
+            !world.is_rereading()
         });
     }
 
@@ -108,7 +112,8 @@ impl World {
     fn repair_what_is_known(&mut self) -> bool {
         self.wait_until("repair", |world| {
             (0..world.volumes.len()).for_each(|at| world.repair(at));
-            !world.has_room() || world.is_whole() && world.count(|it| it.merging_layers) == 0
+            let is_done = world.is_whole() && world.count(|it| it.merging_layers) == 0;
+            !world.has_room() || (is_done && !world.is_rereading())
         });
         self.is_whole()
     }
@@ -163,6 +168,13 @@ fn one_reading_finds_all_rot_beside_merges_and_caches() {
 #[test]
 fn one_round_of_the_scrub_finds_all_rot_beside_merges_and_caches() {
     sweep(Reading::Scrub);
+}
+
+/// L1601.
+#[test]
+fn rot_is_found_in_the_seeds_that_hid_it_behind_a_bad_page() {
+    [28, 31, 73, 125].into_iter().for_each(|seed| assert!(run(seed, Reading::Reread) > 0));
+    [44, 125].into_iter().for_each(|seed| assert!(run(seed, Reading::Scrub) > 0));
 }
 
 fn assert_both_catch(bug: Bug) {
