@@ -295,11 +295,17 @@ impl Volume {
         let next = layers().filter_map(too_far).min();
         let range = from..next.unwrap_or(Extent::MAX);
         let extents = self.masks.extents(range.clone(), &since) | self.mapped_extents(range, since);
-        let (mut blocks, mut rows) = (0, 0);
+        let (mut blocks, mut rows, mut emptied) = (0, 0, 0);
         for extent in extents {
             let growth = self.growth_of_extent(extent, snapshot, format);
             let had_data = !self.map.extent(self.row_for(extent, Index::MAX)).row.data.is_empty();
             (blocks, rows) = (blocks + growth, rows + u64::from(growth > 0 && !had_data));
+            emptied +=
+                u64::from(growth < 0 && had_data && self.copied(extent, snapshot).is_empty());
+        }
+        // Where rows are what counts, freed blocks make no room for new rows.
+        if blocks <= 0 && self.charged_bytes(price) > self.held_bytes() {
+            return (price.bytes(rows, 0) as i64 - price.bytes(emptied, 0) as i64, next);
         }
         let (held, priced) = (blocks * bytes(1) as i64, price.bytes(rows, 0) as i64);
         (if rows > 0 && held > 0 { held.max(priced) } else { held }, next)
@@ -326,11 +332,15 @@ impl Volume {
         }
     }
 
+    /// The blocks of data that a revert brings back.
+    fn copied(&self, extent: Extent, snapshot: Index) -> Bits {
+        self.data(extent, 0..snapshot + 1) & self.touched(extent, snapshot + 1..Index::MAX)
+    }
+
     /// In blocks, by a revert.
     fn growth_of_extent(&self, extent: Extent, snapshot: Index, format: Version) -> i64 {
         let top = self.spans_from(snapshot).last().expect("the last span never ends");
-        let copied =
-            self.data(extent, 0..snapshot + 1) & self.touched(extent, snapshot + 1..Index::MAX);
+        let copied = self.copied(extent, snapshot);
         let homed = self.homed(self.row_for(extent, Index::MAX), format);
         room_blocks(copied, homed) as i64 - room_blocks(self.data(extent, top), homed) as i64
     }

@@ -144,6 +144,12 @@ fn the_ledger_the_plans_and_the_reports_agree() {
     for_each_seed(run);
 }
 
+/// W1602.
+#[test]
+fn a_revert_that_frees_blocks_still_asks_for_the_rows_that_it_adds() {
+    [295, 363].into_iter().for_each(run);
+}
+
 /// W937.
 #[test]
 fn sizes_that_leave_out_the_price_of_rows_are_caught() {
