@@ -27,7 +27,10 @@ def violations(record: Record, _turns: object) -> Iterator[tuple[str, str]]:
 
 
 def target_changes(record: Record) -> Iterator[tuple[SimpleNamespace, dict[str, Entries]]]:
-    """Yields each fault, with each volume's changes. An epoch that nobody won is no change."""
+    """Yields each fault, with the changes of each volume that this part of the record has seen.
+
+    An epoch that nobody won is no change.
+    """
     winners: dict[str, dict[int, SimpleNamespace]] = defaultdict(dict)
     for entry in record["view"] + record["takeover"]:
         winners[entry.volume][entry.epoch] = entry
@@ -41,7 +44,7 @@ def target_changes(record: Record) -> Iterator[tuple[SimpleNamespace, dict[str, 
             source = entry.target
     for fault in record["fault"]:
         yield fault, {volume: [it for it in changes[volume] if fault.before[volume] < it.epoch <= last]
-                      for volume, last in (fault.after or {}).items()}
+                      for volume, last in (fault.after or {}).items() if volume in winners}
 
 
 def _flaps(fault: SimpleNamespace, volume: str, changes: Entries, orders: Entries) -> bool:
