@@ -21,12 +21,13 @@ A noted move counted as switched if QEMU had any disk on its export.
 
 Each note has the disk's target in the running domain, and only that disk can make the move count as switched.
 
-An operator who unplugs the old disk, and plugs the leftover in under the same target, is still taken to have switched by hand.
+The leftover could still be plugged in under the old disk's own target. So the note also has libvirt's index of the copy, which a switch keeps, and which no disk that is plugged in later gets.
 
 ## What it cost
 
-Nothing.
+If a run is killed just as its copy begins, and somebody then switches by hand, the next run can't tell. It asks, unless the definition has the volume already.
 
 ## Tests
 
 `a_leftover_volume_that_is_plugged_in_is_not_taken_for_a_switch`, and the case [`plugged_leftover_passes_for_a_switch`](../../crates/baton/tests/cases/plugged_leftover_passes_for_a_switch.sh).
+`a_leftover_volume_that_is_plugged_in_its_old_disks_place_is_not_taken_for_a_switch` shows the second way.

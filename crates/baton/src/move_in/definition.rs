@@ -79,6 +79,9 @@ pub struct Disk {
     pub alias: Option<String>,
     pub export: Option<Export>,
     pub source: Source,
+    /// While the guest runs, libvirt numbers each source that it opens. These are the disk's, and its copy's.
+    pub index: Option<u32>,
+    pub copy_index: Option<u32>,
     /// Its `<source>` element.
     pub source_xml: String,
     /// Such as `raw` or `qcow2`.
@@ -126,7 +129,10 @@ impl Definition {
         let describe = |(target, disk): (&str, Node)| {
             let driver = |name| child(disk, "driver").and_then(|it| it.attribute(name));
             let source = child(disk, "source");
+            let index = |of| child(of, "source")?.attribute("index")?.parse().ok();
             Disk {
+                index: index(disk),
+                copy_index: child(disk, "mirror").and_then(index),
                 target: target.into(),
                 alias: child(disk, "alias").and_then(|it| it.attribute("name")).map(Into::into),
                 export: export(disk),
@@ -162,6 +168,45 @@ impl Definition {
         let document = self.document();
         let element = document.descendants().find(|it| it.tag_name().namespace() == Some(uri))?;
         element.text().map(Into::into)
+    }
+
+    /// The text that it gives its firmware under that name.
+    pub fn firmware_entry(&self, name: &str) -> Option<String> {
+        firmware_entry(&self.document(), name)?.text().map(Into::into)
+    }
+
+    /// Puts these in the place of the group of entries that has one of that name.
+    pub fn replace_firmware_entries(&mut self, name: &str, entries: Option<String>) {
+        let document = self.document();
+        let old = firmware_entry(&document, name).and_then(|it| it.parent()).map(|it| it.range());
+        let end = document.root_element().range().end - "</domain>".len();
+        let group = entries.map(|it| format!("<sysinfo type='fwcfg'>{it}</sysinfo>"));
+        self.0.replace_range(old.unwrap_or(end..end), &group.unwrap_or_default());
+    }
+
+    /// The absolute paths in the arguments that it passes straight to QEMU. Those of QEMU's own objects are left out.
+    pub fn paths_in_arguments(&self) -> Vec<PathBuf> {
+        let document = self.document();
+        let arguments = document
+            .descendants()
+            .filter(|it| parent_name(*it) == "commandline" && it.tag_name().name() == "arg");
+        // A comma in a value is doubled.
+        let arguments =
+            arguments.filter_map(|it| it.attribute("value")).map(|it| it.replace(",,", "\0"));
+        let paths_of = |argument: String| {
+            let values = argument.split([',', '"']).filter_map(|it| {
+                let start = it.find('/')?;
+                (start == 0 || it[..start].ends_with(['=', ':']))
+                    .then(|| it[start..].replace('\0', ","))
+            });
+            let is_a_file = |it: &String| {
+                !["//", "/machine/", "/objects/", "/dev/fdset/"]
+                    .iter()
+                    .any(|own| it.starts_with(own))
+            };
+            Vec::from_iter(values.filter(is_a_file).map(PathBuf::from))
+        };
+        arguments.flat_map(paths_of).collect()
     }
 
     /// The files, folders and sockets that a new QEMU needs for this domain.
@@ -251,6 +296,12 @@ fn disks<'a>(document: &'a Document<'a>) -> impl Iterator<Item = (&'a str, Node<
     disks.filter_map(|disk| Some((child(disk, "target")?.attribute("dev")?, disk)))
 }
 
+fn firmware_entry<'a>(document: &'a Document<'a>, name: &str) -> Option<Node<'a, 'a>> {
+    document
+        .descendants()
+        .find(|it| parent_name(*it) == "sysinfo" && it.attribute("name") == Some(name))
+}
+
 fn export(disk: Node) -> Option<Export> {
     let source = child(disk, "source").filter(|it| it.attribute("protocol") == Some("nbd"))?;
     let (volume, socket) = (source.attribute("name")?, child(source, "host")?.attribute("socket")?);
@@ -323,6 +374,23 @@ mod tests {
         };
         assert_eq!(has(&["queues='4'", "a&amp;b", "<boot order='1'/>", "cdrom"]), [true; 4]);
         assert_eq!(has(&["rbd", "ceph", "writeback", "report"]), [false; 4]);
+    }
+
+    #[test]
+    fn the_paths_in_qemus_own_arguments_are_found() {
+        let values = [
+            "/a b",
+            "name=opt/x,file=/c,,d",
+            "unix:/e,server",
+            "{&quot;path&quot;:&quot;/f&quot;}",
+            "http://host/g",
+            "link=/machine/h",
+        ];
+        let arguments = String::from_iter(values.map(|it| format!("<q:arg value='{it}'/>")));
+        let xml =
+            format!("<domain xmlns:q='q'><q:commandline>{arguments}</q:commandline></domain>");
+        let paths = Definition::parse(xml).unwrap().paths_in_arguments();
+        assert_eq!(paths, ["/a b", "/c,d", "/e", "/f"].map(PathBuf::from));
     }
 
     #[test]

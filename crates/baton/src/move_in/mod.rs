@@ -6,9 +6,11 @@
 //! ```
 //!
 //! To settle is to make the definition agree with what has switched, in this run or an earlier one, and to
-//! check that it does. No volume is deleted once its switch has been ordered.
+//! check that it does. No volume is deleted once its switch has been ordered, and a [`guard`] stops any boot from
+//! then until the definition agrees.
 
 mod definition;
+mod guard;
 mod plan;
 mod restart;
 mod switches;
@@ -125,7 +127,7 @@ impl Run<'_> {
         progress: &mut Progress,
         interruptions: &mut Interruptions,
     ) -> Result<(), Error> {
-        let moves = self.attach(copies, &mut progress.made).await?;
+        let mut moves = self.attach(copies, &mut progress.made).await?;
         let lax =
             Vec::from_iter(copies.iter().filter(|it| !it.stops_on_error).map(|it| &*it.target));
         if !lax.is_empty() {
@@ -138,9 +140,10 @@ impl Run<'_> {
         }
         self.check_guest(copies).await?;
         let earlier = Running::look(&self.domain).await?.map(|it| it.noted()).unwrap_or_default();
-        note(&self.domain, &[earlier, moves.clone()].concat()).await?;
-        for (index, Move { to, .. }) in moves.iter().enumerate() {
-            self.mirror(&copies[index], to).await?;
+        note(&self.domain, &[&earlier[..], &moves].concat()).await?;
+        for (index, copy) in copies.iter().enumerate() {
+            moves[index].copy_index = self.mirror(copy, &moves[index].to).await?;
+            note(&self.domain, &[&earlier[..], &moves].concat()).await?;
             self.wait_until_in_step(&copies[..=index], interruptions).await?;
         }
 
@@ -150,6 +153,7 @@ impl Run<'_> {
             self.finish(volume).await?;
         }
         for (copy, it) in copies.iter().zip(moves) {
+            redefine(&self.domain, &progress.switched, |_| Some(it.clone())).await?;
             progress.made.retain(|it| it.name != copy.volume);
             let pivot = ["--path", &copy.target, "--pivot"];
             self.domain.virsh("blockjob", &pivot).await.map_err(run_again)?;
@@ -191,12 +195,13 @@ impl Run<'_> {
             let socket =
                 socket.ok_or_else(|| Error::Conflict(format!("{volume} has no NBD export")))?;
             let to = Export { volume: volume.clone(), socket: socket.into() };
-            Ok(Move { target: target.clone(), from: source.clone(), to })
+            Ok(Move { target: target.clone(), from: source.clone(), to, copy_index: None })
         };
         copies.iter().map(to_move).collect()
     }
 
-    async fn mirror(&self, Copy { target, .. }: &Copy, to: &Export) -> Result<(), Error> {
+    /// Returns the copy's index.
+    async fn mirror(&self, Copy { target, .. }: &Copy, to: &Export) -> Result<Option<u32>, Error> {
         // A copy onto itself could undo the guest's writes.
         if has_volume(&Definition::current(&self.domain).await?.disks(), &to.volume) {
             return Err(Error::Conflict(format!("another run has moved {target} meanwhile")));
@@ -208,7 +213,9 @@ impl Run<'_> {
             (file.path().to_string_lossy(), self.options.bandwidth.unwrap_or(0).to_string());
         let options = ["--reuse-external", "--transient-job", "--bytes", "--bandwidth", &bandwidth];
         let options = [&["--path", target, "--xml", &xml], &options[..]].concat();
-        self.domain.virsh("blockcopy", &options).await.map(drop)
+        self.domain.virsh("blockcopy", &options).await?;
+        let disks = Definition::current(&self.domain).await?.disks();
+        Ok(disks.iter().find(|it| it.target == *target).and_then(|it| it.copy_index))
     }
 
     /// Returns once each volume has all of its disk, and gets each new write too. A copy can fail even then.
@@ -291,25 +298,56 @@ impl Run<'_> {
     /// Gives the definition each noted disk that has switched, and returns those. It needs no controller.
     /// `confirmed` are believed only if the guest has stopped, and its notes have gone with it.
     async fn correct(&self, confirmed: &[Move]) -> Result<Vec<Move>, Error> {
-        let switched = match Running::look(&self.domain).await? {
-            Some(running) => {
-                let noted = running.noted().into_iter();
-                noted.filter(|it| running.switched(it).is_some()).collect()
+        let running = Running::look(&self.domain).await?;
+        let switched = match &running {
+            Some(running) => Vec::from_iter(
+                running.noted().into_iter().filter(|it| running.switched(it).is_some()),
+            ),
+            None => {
+                // libvirt itself may have put the volume in the definition at the switch, or else an operator since.
+                let next = Definition::current(&self.domain).await?;
+                let decided = guard::of(&next).filter(|it| next.uses_of(&it.from) == 0);
+                confirmed.iter().cloned().chain(decided).collect()
             }
-            None => confirmed.to_vec(),
         };
-        redefine(&self.domain, &switched).await.map(|()| switched)
+        let is_given_up = |it: &Move| {
+            running.as_ref().is_some_and(|running| {
+                running.noted().contains(it)
+                    && running.definition.uses_of(&it.from) > 0
+                    && !running.is_copying(it)
+            })
+        };
+        redefine(&self.domain, &switched, |old| old.filter(|it| !is_given_up(it)))
+            .await
+            .map(|()| switched)
+    }
+
+    /// For a guest that has stopped, and so has taken the only record of its switch with it.
+    async fn check_unguarded(&self) -> Result<(), Error> {
+        let Some(Move { from, to, .. }) = guard::of(&Definition::current(&self.domain).await?)
+        else {
+            return Ok(());
+        };
+        Err(Error::Conflict(format!(
+            "{0} has stopped just as it was to switch from {from} to {1}, so either may have writes that the \
+             other lacks. See which is newer. With `virsh edit`, put {1} in the place of {from} and run this \
+             again, or else remove the <sysinfo> that keeps {0} from starting",
+            self.name(),
+            to.volume
+        )))
     }
 
     /// Succeeds only if QEMU, libvirt and the definition agree on each disk that has switched.
     async fn settle(&self, confirmed: &[Move]) -> Result<(), Error> {
         let name = self.name();
         let mut switched = self.correct(confirmed).await?;
-        let Some(running) = Running::look(&self.domain).await? else { return Ok(()) };
+        let Some(running) = Running::look(&self.domain).await? else {
+            return self.check_unguarded().await;
+        };
         let attachment = self.attachment().await?;
         let mut missed = attachment.as_ref().map(|it| running.missed(it)).unwrap_or_default();
         missed.retain(|it| !switched.contains(it));
-        redefine(&self.domain, &missed).await?;
+        redefine(&self.domain, &missed, |old| old).await?;
         switched.extend(missed);
 
         for Move { to, .. } in &switched {
@@ -330,17 +368,21 @@ impl Run<'_> {
         }
 
         let (noted, next) = (running.noted(), Definition::next(&self.domain).await?);
-        for it @ Move { target, from, to } in
+        for it @ Move { target, from, to, .. } in
             noted.iter().chain(confirmed).filter(|it| !switched.contains(it))
         {
             let is_gone = running.definition.uses_of(from) == 0;
             if confirmed.contains(it)
-                || running.disks().any(|it| it.target == *target && it.export.as_ref() == Some(to))
+                || running.in_place_of(it).is_none()
+                    && running
+                        .disks()
+                        .any(|it| it.target == *target && it.export.as_ref() == Some(to))
                 || is_gone && next.iter().any(|it| it.uses_of(from) > 0)
             {
                 return Err(Error::Conflict(format!(
-                    "{name} does not run on {0}, though it may have switched to that. So {0} may have \
-                     writes which {from} lacks. Put the newer one in the definition with `virsh edit`",
+                    "{name} does not run on its copy to {0}, though it may have switched to that. So {0} may \
+                     have writes which {from} lacks, or be half copied. Put the right one in the definition \
+                     with `virsh edit`",
                     to.volume
                 )));
             }
@@ -348,9 +390,7 @@ impl Run<'_> {
         if let Some(next) = &next {
             check_next_boot(&running.definition, next, attachment.as_ref(), |_| false)?;
         }
-        let is_open =
-            |it: &&Move| running.disks().any(|disk| disk.source == it.from && disk.is_mirrored);
-        let open = Vec::from_iter(noted.iter().filter(is_open).cloned());
+        let open = Vec::from_iter(noted.iter().filter(|it| running.is_copying(it)).cloned());
         if open != noted {
             note(&self.domain, &open).await?;
         }

@@ -3,13 +3,18 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use serde_json::json;
+use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use super::definition::{Definition, private_file};
 use crate::error::Error;
 use crate::libvirt::Domain;
 use crate::qemu::items;
+use crate::tool::QEMU_IMG;
+
+const DIAL_TIME: Duration = Duration::from_secs(5);
 
 /// Refuses a guest that could be saved and then not restored, or only on other data.
 pub async fn check_restorable(domain: &Domain) -> Result<(), Error> {
@@ -41,13 +46,28 @@ pub async fn check_restorable(domain: &Domain) -> Result<(), Error> {
         Vec::from_iter(images.filter(|it| it.is_absolute() && !it.starts_with("/dev/fdset")));
     // A path that this user may not see is taken to be there.
     let is_gone = |path: &&PathBuf| matches!(path.try_exists(), Ok(false));
-    if let Some(path) = definition.paths().iter().chain(&images).find(is_gone) {
+    if let Some(path) = [definition.paths(), definition.paths_in_arguments()]
+        .iter()
+        .flatten()
+        .chain(&images)
+        .find(is_gone)
+    {
         return refuse(format!("{} is gone", path.display()));
     }
     if let Some(open) = open_files(domain) {
         let is_replaced = |path: &&PathBuf| identity(path).is_some_and(|it| !open.contains(&it));
         if let Some(path) = images.iter().find(is_replaced) {
             return refuse(format!("another file has taken the place of {}", path.display()));
+        }
+    }
+
+    for source in remote_sources(&nodes) {
+        let dial = QEMU_IMG.run(|it| it.args(["info", "--force-share", "-f", "raw", source]));
+        // A server that takes one client at a time keeps this one waiting.
+        if let Ok(Err(error)) = timeout(DIAL_TIME, dial).await
+            && !error.to_string().contains("Permission denied")
+        {
+            return refuse(format!("{source} can't be opened again: {error}"));
         }
     }
 
@@ -64,6 +84,14 @@ pub async fn check_restorable(domain: &Domain) -> Result<(), Error> {
         }
     }
     Ok(())
+}
+
+/// QEMU's names of the sources on a network that this program can try, since they take no secret.
+fn remote_sources(nodes: &Value) -> impl Iterator<Item = &str> {
+    let is_remote =
+        |it: &&Value| ["nbd", "http", "https", "ftp", "ftps"].iter().any(|kind| it["drv"] == *kind);
+    let names = items(nodes).filter(is_remote).filter_map(|it| it["file"].as_str());
+    names.filter(|it| !it.contains("secret") && !it.contains("tls-creds"))
 }
 
 /// libvirt keeps the saved guest, so any later `virsh start` resumes it.
@@ -98,4 +126,18 @@ fn open_files(domain: &Domain) -> Option<Vec<(u64, u64)>> {
 
 fn identity(file: &Path) -> Option<(u64, u64)> {
     fs::metadata(file).ok().filter(|it| it.is_file()).map(|it| (it.dev(), it.ino()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_source_that_takes_a_secret_is_tried_before_a_save() {
+        baton_known_bug::known_bug!("L916" fails with "is not tried");
+        let file =
+            r#"json:{"driver": "iscsi", "portal": "san", "password-secret": "libvirt-1-secret"}"#;
+        let nodes = json!([{ "drv": "iscsi", "file": file }]);
+        assert!(remote_sources(&nodes).eq([file]), "it is not tried");
+    }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::definition::{Definition, Disk, Export, Source, private_file};
+use super::guard;
 use crate::error::Error;
 use crate::hypervisor::in_xml;
 use crate::libvirt::Domain;
@@ -22,12 +23,21 @@ const NAMESPACE: &str = "urn:baton:move-in";
 const LOOKS_MAX: u32 = 8;
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Move {
     /// In the running domain. The definition may give the disk another.
     pub target: String,
     pub from: Source,
     pub to: Export,
+    /// The [index](Disk::copy_index) of its copy, once that has begun.
+    #[serde(default)]
+    pub copy_index: Option<u32>,
+}
+
+impl PartialEq for Move {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.target, &self.from, &self.to) == (&other.target, &other.from, &other.to)
+    }
 }
 
 /// A running domain's disks, as libvirt shows them and as QEMU has them.
@@ -74,9 +84,22 @@ impl Running {
         self.disks.iter().filter(|it| export.is_named_by(&it.1)).map(|it| &it.0)
     }
 
-    /// The move's own disk, if it has switched. Somebody may have plugged its volume in as another.
-    pub fn switched(&self, Move { target, to, .. }: &Move) -> Option<&Disk> {
+    /// The move's own disk, if it has switched. Somebody may have plugged its volume in instead, even in that one's place.
+    pub fn switched(&self, it: &Move) -> Option<&Disk> {
+        let is_own = |disk: &&Disk| {
+            disk.source == it.from || disk.index.is_some() && disk.index == it.copy_index
+        };
+        self.in_place_of(it).filter(is_own)
+    }
+
+    /// The disk that QEMU has on the move's volume, under the move's target.
+    pub fn in_place_of(&self, Move { target, to, .. }: &Move) -> Option<&Disk> {
         self.disks_on(to).find(|it| it.target == *target)
+    }
+
+    /// Whether a copy is under way that could still switch.
+    pub fn is_copying(&self, it: &Move) -> bool {
+        self.disks().any(|disk| disk.source == it.from && disk.is_mirrored)
     }
 
     /// Whether QEMU says what that disk has open, so that its switch can be seen.
@@ -94,7 +117,12 @@ impl Running {
         let missed = |(volume, uri): (&String, &String)| {
             let to = Export { volume: volume.clone(), socket: socket_of(uri)?.into() };
             let disk = self.disks_on(&to).find(|it| !is_on(it, attachment))?;
-            Some(Move { target: disk.target.clone(), from: disk.source.clone(), to })
+            Some(Move {
+                target: disk.target.clone(),
+                from: disk.source.clone(),
+                to,
+                copy_index: None,
+            })
         };
         attachment.exports.iter().filter_map(missed).collect()
     }
@@ -115,12 +143,20 @@ pub async fn note(domain: &Domain, moves: &[Move]) -> Result<(), Error> {
     domain.virsh("metadata", &[&["--live", "--uri", NAMESPACE], change].concat()).await.map(drop)
 }
 
-/// Puts these disks on their volumes in the definition, and changes nothing else. It then reads that back.
-pub async fn redefine(domain: &Domain, switched: &[Move]) -> Result<(), Error> {
-    if switched.is_empty() {
+/// Puts these disks on their volumes in the definition, and changes nothing else but its [guard](guard). It then
+/// reads that back. `guarded` makes the new guard from the old one, unless that one's disk is among these.
+pub async fn redefine(
+    domain: &Domain,
+    switched: &[Move],
+    guarded: impl FnOnce(Option<Move>) -> Option<Move>,
+) -> Result<(), Error> {
+    let Some(mut next) = Definition::next(domain).await? else { return Ok(()) };
+    let old = guard::of(&next);
+    let new = guarded(old.clone().filter(|it| !switched.contains(it)));
+    if switched.is_empty() && new == old {
         return Ok(());
     }
-    let Some(mut next) = Definition::next(domain).await? else { return Ok(()) };
+    guard::set(&mut next, new.as_ref());
     for disk in next.disks() {
         // libvirt may have replaced the source itself, but not the driver's settings.
         let is_bare = disk.format == "raw" && !disk.is_encrypted;

@@ -35,12 +35,16 @@ impl<'a> Host<'a> {
     }
 
     fn define(&self, name: &str, disks: &str) {
+        self.define_with(name, disks, "");
+    }
+
+    fn define_with(&self, name: &str, disks: &str, more: &str) {
         let uuid =
             if name == "web" { format!("<uuid>{}</uuid>", self.uuid) } else { String::new() };
         let domain = format!(
             "<domain type='qemu'><name>{name}</name>{uuid}<memory unit='MiB'>32</memory>
              <os><type arch='x86_64'>hvm</type></os><features><acpi/></features>
-             <devices>{disks}</devices></domain>"
+             <devices>{disks}</devices>{more}</domain>"
         );
         fs::write(self.files.path("domain.xml"), domain).unwrap();
         self.virsh(&format!("define {}", self.files.path("domain.xml")));
@@ -139,6 +143,30 @@ fn disks_that_the_definition_has_renamed_are_found_by_their_sources() {
     assert!(!host.virsh("dumpxml web").contains("urn:baton"));
 }
 
+/// L915. libvirt itself corrects the definition only if the disk has the same target there.
+#[test]
+fn a_guest_that_stops_after_a_run_was_killed_at_its_switch_does_not_boot_on_its_old_disk() {
+    for target in ["vdb", "vda"] {
+        let cluster = TestCluster::start();
+        let host = Host::start(&cluster);
+        host.boot("web", &host.disk("root.img", "vda"));
+        host.define("web", &host.disk("root.img", target));
+        assert_eq!(host.move_in_with("*--pivot*", "real; kill -9 $PPID").code, None);
+        host.virsh("destroy web");
+        host.libvirt.virsh("start web").failed(1, "run-baton-attachment-move-in-again");
+        if target == "vdb" {
+            host.move_in("web").failed(4, "See which is newer");
+            let (xml, volume) =
+                (host.next_boot(), cluster.baton("attachment show web --only libvirt").ok());
+            let guard = &xml[xml.find("<sysinfo").unwrap()..xml.find("<os>").unwrap()];
+            host.define_with("web", &volume, guard);
+        }
+        host.move_in("web").failed(4, "is not running. Start it");
+        host.virsh("start web");
+        assert!(host.next_boot().contains("web-vda") && !host.next_boot().contains("root.img"));
+    }
+}
+
 /// L915. libvirt goes on showing the copy, as it does if it is killed while it clears up after a switch.
 #[test]
 fn a_switch_is_found_though_libvirt_still_shows_its_copy() {
@@ -176,6 +204,63 @@ fn a_leftover_volume_that_is_plugged_in_is_not_taken_for_a_switch() {
     host.move_in("web").failed(4, "If an earlier run has left it");
     assert_eq!(host.next_boot(), before);
     assert!(cluster.api.volume("web-vda").unfinished);
+}
+
+/// L1182.
+#[test]
+fn a_leftover_volume_that_is_plugged_in_its_old_disks_place_is_not_taken_for_a_switch() {
+    let cluster = TestCluster::start();
+    let host = Host::start(&cluster);
+    // A guest with no system can let go only of a SCSI disk.
+    let on_scsi = |disk: String| disk.replace("dev='vda' bus='virtio'", "dev='sdb' bus='scsi'");
+    host.boot(
+        "web",
+        &(on_scsi(host.disk("root.img", "vda")) + "<controller type='scsi' model='virtio-scsi'/>"),
+    );
+    assert_eq!(host.move_in_with("*--info*|*--pivot*", "kill -9 $PPID").code, None);
+    host.virsh("blockjob web sdb --abort");
+    host.virsh("detach-disk web sdb --live");
+    let socket = &cluster.api.get("attachments/web").ok::<Attachment>().exports["web-sdb"];
+    let leftover = format!(
+        "<disk type='network' device='disk'><driver name='qemu' type='raw'/><target dev='sdb' bus='scsi'/>
+         <source protocol='nbd' name='web-sdb'><host transport='unix' socket='{}'/></source></disk>",
+        baton_api::socket_of(socket).unwrap()
+    );
+    fs::write(host.files.path("leftover.xml"), leftover).unwrap();
+    host.virsh(&format!("attach-device web {} --live", host.files.path("leftover.xml")));
+
+    host.move_in("web").failed(4, "or be half copied");
+    assert!(host.next_boot().contains("root.img"));
+}
+
+/// L916.
+#[test]
+fn a_guest_is_not_saved_if_a_remote_source_or_a_file_in_qemus_arguments_has_gone() {
+    let cluster = TestCluster::start();
+    let host = Host::start(&cluster);
+    cluster.api.vm("remote", "h1", &["iso"], 4 << 20);
+    let remote = cluster
+        .baton("attachment show remote --only libvirt")
+        .ok()
+        .replace("</disk>", "<readonly/></disk>");
+    let (root, file) = (
+        host.disk("root.img", "vdb").replace("error_policy='stop'", ""),
+        host.files.path("settings"),
+    );
+    fs::write(&file, "1").unwrap();
+    let arguments = format!(
+        "<q:commandline xmlns:q='http://libvirt.org/schemas/domain/qemu/1.0'>
+         <q:arg value='-fw_cfg'/><q:arg value='name=opt/it,file={file}'/></q:commandline>"
+    );
+    host.define_with("web", &(remote + &root), &arguments);
+    host.virsh("start web");
+    fs::remove_file(&file).unwrap();
+    host.move_in("web --allow-pause").failed(4, "settings is gone");
+    fs::write(&file, "1").unwrap();
+
+    // Its socket stays.
+    cluster.process("h1").kill().unwrap();
+    host.move_in("web --allow-pause").failed(4, "can't be opened again");
 }
 
 /// L915 and L916.
