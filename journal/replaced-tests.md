@@ -1727,6 +1727,10 @@ The first three asserted the bug itself. Nobody else has read these changes yet.
 | Three unit tests of an emptied repository | It holds the label and its parity. The helper `paths` leaves out the empty anchor (W941, L900). |
 | Two unit tests in `membership.rs` | Their manifests say with `is_saved` what the disk's presence said before (L1163). |
 
+## A CSI detach from under a mount (L920)
+
+`guest/kubelet.sh` demanded plain success of two such detaches, which is the bug. Each must now fail once with `DATA_LOSS`, and then succeed.
+
 ## A second reading of the changes since a19f3874
 
 It found the entries from [Connections that last](#connections-that-last) on as strict, but for those below. These two had no entry:

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed for mappings, and for file systems that `/sys/fs` lists, such as ext4 and XFS. One that is on a partition of the device is not noticed.
+Fixed.
 
 ## Who found it
 
@@ -19,6 +19,8 @@ The agent synced only the device. A mapping has a page cache of its own, and so 
 ## Fix
 
 If anything is on top of the device, the agent first syncs the whole machine. That reports no errors, so the detach also says that writes may be lost.
+
+The agent first looked for holders, and in `/sys/fs`, which missed partitions and some file systems. It now tries to open the device exclusively, which any such claim prevents (`host/src/devices/syncing.rs`). It also syncs each partition, since those have caches of their own.
 
 The tester proposed syncing each mapping. The agent's unit lets it open only nbd devices, and the right to open mappings would let it read the host's own logical volumes.
 

@@ -16,6 +16,8 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from cinder import context, exception, objects
+from cinder.message import api as message_api
+from cinder.message.message_field import Action, Detail
 from cinder.objects.fields import VolumeAttachStatus
 from oslo_log import log
 from oslo_utils import excutils
@@ -224,7 +226,22 @@ class Connections:
 
     def _delete(self, connection: Json, is_patient: bool = True) -> None:
         path = "volumes/{volume}/connections/{name}".format(**connection)
-        self._client.call("DELETE", path, is_patient=is_patient)
+        if answer := self._client.call("DELETE", path, is_patient=is_patient):
+            for name in answer.get("may_have_lost_writes", []):
+                _report_loss(name)
+
+
+def _report_loss(volume_name: str) -> None:
+    """The detach is complete, and an error would only leave Cinder's record behind. So its user gets a message."""
+    LOG.error("%s is detached, but writes that its host had buffered may be lost.", volume_name)
+    name_id = volume_name[-len(str(uuid.UUID(int=0))):]
+    for key in "id", "_name_id":
+        for volume in objects.VolumeList.get_all(_admin(), filters={key: name_id}):
+            if volume.name == volume_name:
+                owner = context.RequestContext(volume.user_id, volume.project_id, is_admin=True, overwrite=False)
+                message_api.API().create(
+                    owner, Action.UPDATE_ATTACHMENT,
+                    resource_uuid=volume.id, detail=Detail.UNKNOWN_ERROR)
 
 
 def identify_old_records(volume: "objects.Volume") -> None:

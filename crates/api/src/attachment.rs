@@ -14,6 +14,31 @@ pub const FORCE_HEADER: &str = "baton-force";
 /// Ends the reason of a detach, in its volume's history, if the wait for those writes was given up.
 pub const LAST_WRITES_UNCONFIRMED: &str =
     "its host did not confirm that its last writes were saved, so those may be lost";
+/// Comes just before that, if the host has block devices. Programs have been told that such writes are done.
+pub const BUFFERS_AT_STAKE: &str = "its block device may have had writes buffered, and ";
+
+/// The answer to a detach that may have lost writes which a block device had buffered. The detach is complete.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct UnsavedDetach {
+    /// The volumes.
+    pub may_have_lost_writes: Vec<String>,
+}
+
+impl crate::Event {
+    /// Whether it is a detach that may have lost writes which a block device had buffered.
+    pub fn is_unsaved_detach(&self) -> bool {
+        let start = self.reason.strip_suffix(LAST_WRITES_UNCONFIRMED);
+        start.is_some_and(|it| it.ends_with(BUFFERS_AT_STAKE))
+    }
+}
+
+impl crate::History {
+    /// The volume's latest detach, if that may have lost such writes.
+    pub fn unsaved_detach(&self) -> Option<&crate::Event> {
+        let is_detach = |it: &&crate::Event| it.change == crate::Change::Owner && it.to.is_none();
+        self.events.iter().rfind(is_detach).filter(|it| it.is_unsaved_detach())
+    }
+}
 
 /// The most disks in one attachment.
 pub const DISKS_MAX: usize = 32;
@@ -110,6 +135,9 @@ pub struct Attachment {
     /// Only in a list: its volumes could not be asked, and the switch may have happened since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unconfirmed: bool,
+    /// Only in the answer to a disk's removal: that volume, if writes which its block device had buffered may be lost.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub may_have_lost_writes: Vec<String>,
 }
 
 /// A VM's use of one volume on one host.

@@ -98,6 +98,9 @@ enum Verb {
         #[arg(long = baton_host::vhost_user::DETACHED_FLAG)]
         is_detached: bool,
     },
+    /// For an agent: save what the kernel has buffered for a block device
+    #[command(name = baton_host::SYNC_VERB, hide = true)]
+    SyncDevice { device: std::path::PathBuf },
     /// For an agent: grow a block device, and answer its requests meanwhile
     #[command(name = baton_host::RESIZER_VERB, hide = true)]
     ResizeDevice {
@@ -153,6 +156,7 @@ impl Hosts {
             Verb::ResizeDevice { link, uri, size_bytes } => {
                 Ok(baton_host::run_resizer(link.as_ref(), &uri, size_bytes)?)
             }
+            Verb::SyncDevice { device } => Ok(baton_host::run_sync(&device)?),
             Verb::NoteStart => Ok(baton_host::note_start(&io::read_to_string(io::stdin())?)?),
             Verb::NoteDeparture { log } => {
                 let xml = io::read_to_string(io::stdin())?;

@@ -144,7 +144,7 @@ impl Controller {
         let numbers = Numbers::new(&catalog, &fleet);
         let room = Room::new(&catalog, &links, &targets, &fleet, &upkeep);
 
-        let last_writes = LastWrites::new(&catalog, &links, &targets, &fleet);
+        let last_writes = LastWrites::new(&catalog, &links, &targets, &fleet, &versions);
         let hosts = Hosts::new(&catalog, &links, &fleet, &registrar, &versions, &last_writes);
         let old_rebuilds = OldRebuilds::new(&catalog, &fleet, &continuity);
         let deletions = Deletions::new(&catalog, &links, &targets, &fleet, &old_rebuilds);

@@ -148,8 +148,8 @@ impl Hosts {
 
     /// A client may disconnect without waiting for its writes, and a fence would cut those short. So
     /// would an export that lacks their disk. This must come before either.
-    pub async fn finish_writes(&self, host: &str, leaving: &[Disk]) {
-        self.last_writes.wait(HostId::named(host), leaving).await;
+    pub async fn finish_writes(&self, host: &str, leaving: &[Disk]) -> Result<()> {
+        self.last_writes.wait(HostId::named(host), leaving).await
     }
 
     pub fn last_writes(&self) -> &Arc<LastWrites> {

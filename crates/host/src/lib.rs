@@ -43,7 +43,7 @@ use baton_proto::{Identity, Role, Version};
 use tracing::warn;
 
 pub use crate::config::{Config, ConfigError};
-pub use crate::devices::{RESIZER_VERB, run_resizer};
+pub use crate::devices::{RESIZER_VERB, SYNC_VERB, run_resizer, run_sync};
 pub use crate::handover::{
     ASK_FLAG, Inheritance, RestartError, TAKE_OVER_FLAG, answer_predecessor, restart,
 };

@@ -88,6 +88,8 @@ impl Version {
     pub const UNLISTED_KEYS: Self = Self(22);
     /// A row of the index counts as less than a unit while memory is ample.
     pub const ROW_PRICES: Self = Self(22);
+    /// The catalog says which hosts have block devices, and which detaches may have lost what those had buffered.
+    pub const UNSAVED_DETACHES: Self = Self(22);
 }
 
 thread_local! {

@@ -105,6 +105,7 @@ cases! {
     #[ignore = "it sets up two clusters"] swapped_disks_stop_two_standbys {}
     #[ignore = "slow"] detach_drops_writes_with_no_warning {}
     #[ignore = "a guest"] detach_drops_a_mappings_buffers {}
+    #[ignore = "a guest"] detach_drops_a_loop_devices_buffers {}
     #[ignore = "slow"] damaged_member_is_never_named {}
     #[ignore = "slow"] force_shuts_out_a_full_machine { known_bug!("H1140" fails with "and a write gets"); }
     #[ignore = "slow"] worker_keeps_its_first_ca {}

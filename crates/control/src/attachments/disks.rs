@@ -9,18 +9,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_api::{Change, LAST_WRITES_UNCONFIRMED, Meant, is_filler};
+use baton_api::{BUFFERS_AT_STAKE, Change, LAST_WRITES_UNCONFIRMED, Meant, is_filler};
 use baton_plan::aside;
 use baton_proto::admin::Export;
 use baton_proto::limits::BLOCK_BYTES;
 use baton_proto::{
-    ConnectionsLabel, FrontEnd, Generation, GrantLabel, Label, Outcome, Record, Since, Version,
-    VolumeId, checksum,
+    ConnectionsLabel, FrontEnd, Generation, GrantLabel, HostId, Label, Outcome, Record, Since,
+    Version, VolumeId, checksum,
 };
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::timeout;
 
 use crate::attachments::exports::{Exports, generations, grant, volumes_of};
+use crate::attachments::unsaved;
 use crate::backups::guard::StandbyGuard;
 use crate::backups::{labels, schedules, stopped};
 use crate::catalog::rows::{
@@ -222,7 +223,7 @@ impl Disks {
         let (leaving, staying): (Vec<_>, _) =
             attachment.disks.into_iter().partition(|disk| disk.stage == DiskStage::Leaving);
         attachment.disks = staying;
-        self.hosts.finish_writes(&attachment.host, &leaving).await;
+        self.hosts.finish_writes(&attachment.host, &leaving).await?;
         let joined = match attachment.is_partial {
             true => Ok(()),
             false => {
@@ -379,7 +380,7 @@ impl Disks {
             self.hosts.forget_export(transaction, grant, &attachment.name);
         }
         let is_vm = !is_aside && !baton_api::is_scaffolding(&attachment.name);
-        let mut heirs = Vec::new();
+        let (mut heirs, mut at_stake) = (Vec::new(), Vec::new());
         for ((mut volume, mut disk), is_fenced) in leaving.into_iter().zip(fenced) {
             if is_vm && self.versions.in_force() >= Version::LAST_BACKUPS {
                 volume.last_vm = Since(Some(attachment.name.clone()));
@@ -404,7 +405,12 @@ impl Disks {
                     host = attachment.host,
                     "{LAST_WRITES_UNCONFIRMED}"
                 );
-                reason += &format!("; {LAST_WRITES_UNCONFIRMED}");
+                reason += "; ";
+                if self.hosts.last_writes().has_devices(HostId::named(&attachment.host)) {
+                    reason += BUFFERS_AT_STAKE;
+                    at_stake.push(disk.name.clone());
+                }
+                reason += LAST_WRITES_UNCONFIRMED;
             }
             record_owner(transaction, &mut disk, None, &reason);
             volume.attachment = None;
@@ -412,6 +418,9 @@ impl Disks {
             volume.highest = attachment.highest;
             volume.owner_changes = disk.owner_changes;
             transaction.put(&volume);
+        }
+        if self.versions.in_force() >= Version::UNSAVED_DETACHES {
+            unsaved::record(transaction, &attachment.name, at_stake);
         }
         Ok(heirs)
     }

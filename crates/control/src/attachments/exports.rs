@@ -91,7 +91,7 @@ impl Exports {
         let is_partial = row.as_ref().is_some_and(|it| it.is_partial);
         if let Some(Attachment { host, mut disks, .. }) = row {
             disks.retain(|disk| disk.stage == DiskStage::Leaving);
-            self.hosts.finish_writes(&host, &disks).await;
+            self.hosts.finish_writes(&host, &disks).await?;
         }
         let mut exports = self.wanted_exports(&mut transaction, attachment).await?;
         exports.retain(|_| !is_partial);

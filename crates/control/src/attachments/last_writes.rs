@@ -13,10 +13,12 @@ use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use self::deadlines::{Deadlines, Key, Progress, Verdict};
+pub use self::device_hosts::DeviceHost;
 use self::device_hosts::DeviceHosts;
 use crate::catalog::Catalog;
 use crate::catalog::rows::{Disk, Volume};
-use crate::members::{Fleet, Links, STALL, Targets};
+use crate::failure::Result;
+use crate::members::{Fleet, Links, STALL, Targets, Versions};
 use crate::part::part;
 
 /// How often a wait looks whether its host is still heard.
@@ -28,6 +30,7 @@ part! {
         links: Arc<Links>,
         targets: Arc<Targets>,
         fleet: Arc<Fleet>,
+        versions: Arc<Versions>,
     }
     owns {
         deadlines: Deadlines,
@@ -37,7 +40,7 @@ part! {
 
 impl LastWrites {
     pub async fn watch_hosts(self: Arc<Self>) {
-        self.device_hosts.watch(&self.links).await
+        self.device_hosts.watch(&self.links, &self.catalog, &self.versions).await
     }
 
     /// The host has just presented a block device.
@@ -45,14 +48,25 @@ impl LastWrites {
         self.device_hosts.add(host);
     }
 
-    pub async fn wait(&self, host: HostId, leaving: &[Disk]) {
+    pub fn has_devices(&self, host: HostId) -> bool {
+        self.device_hosts.contains(host)
+    }
+
+    pub async fn wait(&self, host: HostId, leaving: &[Disk]) -> Result<()> {
         let keys = Vec::from_iter(leaving.iter().map(key));
+        if !keys.is_empty() {
+            self.device_hosts.recall(host, &self.catalog).await?;
+        }
+        if self.has_devices(host) {
+            keys.iter().for_each(|it| self.deadlines.allow_for_buffers(*it));
+        }
         let look = |volume| self.progress(leaving, volume);
         tokio::select! {
             biased;
             () = self.deadlines.expiry(&keys, look) => {}
             () = self.await_word(host, &keys) => {}
         }
+        Ok(())
     }
 
     /// Their wait is neither prolonged by writes that land, nor kept up for an agent that is away.
@@ -192,7 +206,11 @@ mod tests {
     #[tokio::test(flavor = "multi_thread")]
     async fn a_new_controller_gives_up_on_no_host_that_has_had_no_time_to_dial() {
         let (started, rig) = (Instant::now(), Rig::new().await);
-        rig.calls.hosts.finish_writes("absent", &begin_unplug(&rig).await.disks[1..]).await;
+        rig.calls
+            .hosts
+            .finish_writes("absent", &begin_unplug(&rig).await.disks[1..])
+            .await
+            .unwrap();
         assert!(started.elapsed() >= GATEWAY_SILENCE, "it gave up after {:?}", started.elapsed());
     }
 }

@@ -7,6 +7,7 @@ pub mod holds;
 pub mod last_writes;
 pub mod migrations;
 mod slots;
+pub mod unsaved;
 pub mod writes;
 
 use std::collections::BTreeSet;
@@ -111,6 +112,25 @@ impl Attachments {
         }
         self.disks.settle(transaction, attachment).await?;
         self.disks.finish_aside(name, |_| true).await
+    }
+
+    /// The attachment's volumes, if it exists.
+    pub async fn volumes(&self, name: &str) -> Result<Vec<String>> {
+        let disks = self.catalog.get::<Attachment>(name).await?.into_iter().flat_map(|it| it.disks);
+        Ok(disks.map(|it| it.name).collect())
+    }
+
+    /// For the answer to a call that has detached these volumes, or else the attachment's. See [`unsaved`].
+    pub async fn unsaved(
+        &self,
+        attachment: Option<&str>,
+        volumes: &[String],
+    ) -> Result<Vec<String>> {
+        let volumes = match attachment {
+            Some(name) if volumes.is_empty() => unsaved::recorded(&self.catalog, name).await?,
+            _ => volumes.to_vec(),
+        };
+        unsaved::among(&self.catalog, volumes).await
     }
 
     pub async fn add_disk(&self, name: &str, volume: &str) -> Result<api::Attachment> {
@@ -254,6 +274,7 @@ impl Attachments {
             migration,
             connections,
             unconfirmed: false,
+            may_have_lost_writes: Vec::new(),
         }
     }
 }

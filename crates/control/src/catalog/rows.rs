@@ -96,6 +96,8 @@ tables! {
     Job: "backup-jobs", long = true, |job| job.attachment.clone();
     baton_api::Standby: "standbys", long = true, |standby| standby.name.clone();
     Deposited: "deposits", |row| row.deposit.slot.to_string();
+    crate::attachments::last_writes::DeviceHost: "device-hosts", |row| row.host.to_string();
+    crate::attachments::unsaved::Unsaved: "unsaved", |row| crate::attachments::unsaved::key(&row.attachment);
     Format: "format", |_| String::new();
 }
 
@@ -417,6 +419,11 @@ impl Happening {
     /// `count` is how many changes of that kind the volume has had.
     pub fn new(id: VolumeId, count: u64, event: Event) -> Self {
         Self { id, slot: count % HISTORY_SLOTS, event }
+    }
+
+    /// That of the volume's change with this count.
+    pub fn key_of(id: VolumeId, change: Change, count: u64) -> String {
+        format!("{id}/{change}/{}", count % HISTORY_SLOTS)
     }
 }
 

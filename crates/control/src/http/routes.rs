@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router};
 use baton_api::*;
 use baton_proto::Version;
@@ -412,14 +413,27 @@ async fn attachment(State(control): Control, Names([name]): Names<1>) -> Result<
 /// Detaches a VM's volumes, even from a dead host.
 #[utoipa::path(delete, path = "/v1/attachments/{name}", params(("name" = String, Path), Meant,
     ("baton-force" = Option<bool>, Header, description = "Wait at most 20 s for the host's last writes")),
-    responses((status = NO_CONTENT)))]
+    responses((status = NO_CONTENT), (status = OK, body = UnsavedDetach)))]
 async fn detach(
     State(control): Control,
     intent: Intent,
     Names([name]): Names<1>,
-) -> Result<StatusCode> {
+) -> Result<Response> {
     let intent = intent.taking(&["if_generation"])?;
-    repeat(|| control.attachments.detach(&name, &intent)).await.map(|()| StatusCode::NO_CONTENT)
+    let (attachments, volumes) = (&control.attachments, tokio::sync::OnceCell::new());
+    let detach = || async {
+        let volumes = volumes.get_or_try_init(|| attachments.volumes(&name)).await?;
+        attachments.detach(&name, &intent).await?;
+        attachments.unsaved(Some(&name), volumes).await
+    };
+    repeat(detach).await.map(detached)
+}
+
+fn detached(may_have_lost_writes: Vec<String>) -> Response {
+    match may_have_lost_writes.is_empty() {
+        true => StatusCode::NO_CONTENT.into_response(),
+        false => Json(UnsavedDetach { may_have_lost_writes }).into_response(),
+    }
 }
 
 /// Watches a VM's disks for a second, and says which were written. A detach does not ask.
@@ -454,7 +468,13 @@ async fn remove_disk(
     Names([name, volume]): Names<2>,
 ) -> Result<Json<Attachment>> {
     let intent = intent.taking(&["if_generation"])?;
-    repeat(|| control.attachments.remove_disk(&name, &volume, &intent)).await.map(Json)
+    let remove = || async {
+        let rest = control.attachments.remove_disk(&name, &volume, &intent).await?;
+        let may_have_lost_writes =
+            control.attachments.unsaved(None, std::slice::from_ref(&volume)).await?;
+        Ok(Json(Attachment { may_have_lost_writes, ..rest }))
+    };
+    repeat(remove).await
 }
 
 /// Gives a VM one volume on a host. On a second host, it begins a migration of all of the VM's.
@@ -471,16 +491,18 @@ async fn connect(
 /// Ends a connection, even on a dead host. That may detach its volume, or end its VM's migration.
 #[utoipa::path(delete, path = "/v1/volumes/{name}/connections/{connection}",
     params(("name" = String, Path), ("connection" = String, Path), Meant),
-    responses((status = NO_CONTENT)))]
+    responses((status = NO_CONTENT), (status = OK, body = UnsavedDetach)))]
 async fn disconnect(
     State(control): Control,
     intent: Intent,
     Names([name, connection]): Names<2>,
-) -> Result<StatusCode> {
+) -> Result<Response> {
     let intent = intent.taking(&["if_id"])?;
-    repeat(|| control.connections.disconnect(&name, &connection, &intent))
-        .await
-        .map(|()| StatusCode::NO_CONTENT)
+    let disconnect = || async {
+        control.connections.disconnect(&name, &connection, &intent).await?;
+        control.attachments.unsaved(None, std::slice::from_ref(&name)).await
+    };
+    repeat(disconnect).await.map(detached)
 }
 
 /// Offers a VM's volumes to another host, whose first write is the switch.

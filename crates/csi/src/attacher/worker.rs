@@ -76,11 +76,13 @@ pub struct Worker {
     inbox: Arc<Inbox>,
     /// When each pod is next told of each reason.
     complaints: BTreeMap<(String, String), Instant>,
+    /// The volumes of which it has begun to end a connection.
+    leaving: BTreeSet<String>,
 }
 
 impl Worker {
     pub(super) fn new(attacher: Arc<Attacher>, name: String, inbox: Arc<Inbox>) -> Self {
-        Self { attacher, name, inbox, complaints: BTreeMap::new() }
+        Self { attacher, name, inbox, complaints: BTreeMap::new(), leaving: BTreeSet::new() }
     }
 
     pub async fn run(mut self) {
@@ -96,6 +98,9 @@ impl Worker {
                     Next::AfterPause
                 }
             };
+            if let Err(error) = self.report_losses().await {
+                warn!(attachment = self.name, %error, "can't look whether a detach has lost writes");
+            }
             match next {
                 Next::Never => return,
                 Next::AtOnce => sleep(TURN_PAUSE).await,
@@ -127,6 +132,8 @@ impl Worker {
         };
         if steps.is_empty() {
             self.complaints.clear();
+            self.leaving
+                .retain(|volume| attachment.connections.iter().all(|it| it.volume != *volume));
             *self.inbox.known.lock() = (!is_migrating).then_some(attachment);
             return Ok(if is_migrating { Next::AfterPause } else { Next::WhenWoken });
         }
@@ -136,6 +143,9 @@ impl Worker {
         }
         let (mut next, mut complaints) = (Next::AfterPause, Vec::new());
         for step in steps {
+            if let Step::Disconnect(it) = &step {
+                self.leaving.insert(it.volume.clone());
+            }
             let result = self.take(&step, &facts).await;
             match (&step, &result) {
                 (Step::Explain { .. } | Step::Grant { .. }, Ok(())) => {}
@@ -308,22 +318,48 @@ impl Worker {
                 continue;
             };
             *due = now + COMPLAINT_INTERVAL;
-            let time = format!("{:.0}", jiff::Timestamp::now());
-            let event = json!({
-                "metadata": { "generateName": "baton-" },
-                "involvedObject": { "apiVersion": "v1", "kind": "Pod", "namespace": namespace, "name": name, "uid": uid },
-                "type": "Warning",
-                "reason": "BatonVolumeWaits",
-                "message": complaint.1,
-                "source": { "component": DRIVER },
-                "firstTimestamp": time,
-                "lastTimestamp": time,
-                "count": 1,
-            });
-            let path = format!("api/v1/namespaces/{namespace}/events");
-            if let Err(error) = self.attacher.kubernetes.create(&path, &event).await {
-                warn!(%error, "can't record an event");
+            let pod = json!({ "apiVersion": "v1", "kind": "Pod", "namespace": namespace, "name": name, "uid": uid });
+            self.record_event(namespace, pod, "BatonVolumeWaits", &complaint.1).await;
+        }
+    }
+
+    /// Tells of each volume that has left with writes unsaved. Its pod has gone, so the event is the volume's.
+    async fn report_losses(&mut self) -> Result<(), Failure> {
+        let baton = &self.attacher.baton;
+        for volume in self.leaving.clone() {
+            let shown = if_found(baton.volume(&volume).await)?;
+            if shown.is_some_and(|it| it.attachment.is_some_and(|it| it.contains(&self.name))) {
+                continue;
             }
+            let history = if_found(baton.history(&volume).await)?;
+            if let Some(detach) = history.as_ref().and_then(|it| it.unsaved_detach()) {
+                let message = format!("{volume} was {}", detach.reason);
+                warn!("{message}");
+                let object =
+                    json!({ "apiVersion": "v1", "kind": "PersistentVolume", "name": volume });
+                self.record_event("default", object, "BatonWritesMayBeLost", &message).await;
+            }
+            self.leaving.remove(&volume);
+        }
+        Ok(())
+    }
+
+    async fn record_event(&self, namespace: &str, object: Value, reason: &str, message: &str) {
+        let time = format!("{:.0}", jiff::Timestamp::now());
+        let event = json!({
+            "metadata": { "generateName": "baton-" },
+            "involvedObject": object,
+            "type": "Warning",
+            "reason": reason,
+            "message": message,
+            "source": { "component": DRIVER },
+            "firstTimestamp": time,
+            "lastTimestamp": time,
+            "count": 1,
+        });
+        let path = format!("api/v1/namespaces/{namespace}/events");
+        if let Err(error) = self.attacher.kubernetes.create(&path, &event).await {
+            warn!(%error, "can't record an event");
         }
     }
 }

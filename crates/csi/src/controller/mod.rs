@@ -28,6 +28,8 @@ const TOKEN_PREFIX: &str = "after:";
 pub struct Controller {
     baton: Client,
     busy: Busy,
+    /// The generations of the detaches whose caller has been told that writes may be lost.
+    told_of_losses: parking_lot::Mutex<std::collections::BTreeSet<(String, u64)>>,
 }
 
 impl Service for Controller {
@@ -53,7 +55,7 @@ impl Service for Controller {
 
 impl Controller {
     pub fn new(baton: Client) -> Arc<Self> {
-        Arc::new(Self { baton, busy: Busy::default() })
+        Arc::new(Self { baton, busy: Busy::default(), told_of_losses: Default::default() })
     }
 
     /// How much more could be written. Volumes are thin, so larger ones can be made.

@@ -41,14 +41,29 @@ impl Controller {
 
     pub(super) async fn unpublish(&self, request: ControllerUnpublish) -> Result<Empty, Status> {
         let _busy = self.busy.take(&request.volume_id)?;
-        let name = self.find_volume(&request.volume_id).await?.and_then(|it| it.attachment);
-        let Some(name) = name.filter(|it| it.starts_with(PREFIX)) else { return Ok(Empty {}) };
-        let attachment = if_found(self.baton.attachment(&name).await)?;
-        if let Some(it) =
-            attachment.filter(|it| request.node_id.is_empty() || it.host == request.node_id)
-        {
-            self.baton.meaning(it.meant()).detach(&name).await.map_err(refusal)?;
+        let Some(volume) = self.find_volume(&request.volume_id).await? else { return Ok(Empty {}) };
+        if let Some(name) = &volume.attachment {
+            let attachment = match name.starts_with(PREFIX) {
+                true => if_found(self.baton.attachment(name).await)?,
+                false => None,
+            };
+            let is_meant = |it: &baton_api::Attachment| {
+                request.node_id.is_empty() || it.host == request.node_id
+            };
+            let Some(it) = attachment.filter(is_meant) else { return Ok(Empty {}) };
+            self.baton.meaning(it.meant()).detach(name).await.map_err(refusal)?;
         }
-        Ok(Empty {})
+        self.tell_of_loss(&volume.name).await.map(|()| Empty {})
+    }
+
+    /// An error is all that CSI lets it say. It comes once, so that the caller's next try succeeds.
+    async fn tell_of_loss(&self, volume: &str) -> Result<(), Status> {
+        let history = if_found(self.baton.history(volume).await)?;
+        match history.as_ref().and_then(|it| it.unsaved_detach()) {
+            Some(it) if self.told_of_losses.lock().insert((volume.to_owned(), it.number)) => {
+                Err(Status::data_loss(format!("{volume} was {}", it.reason)))
+            }
+            _ => Ok(()),
+        }
     }
 }

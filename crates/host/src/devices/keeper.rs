@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
-use std::process::Command;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -16,6 +15,7 @@ use tracing::warn;
 
 use super::kernel::{self, DeviceCommand, Index, Kernel};
 use super::resizer::Turn;
+use super::syncing::sync_aside;
 use super::{Disk, GuestNote, Order, Report, links, loans};
 use crate::client::has_hung_up;
 use crate::helper::Helper;
@@ -337,28 +337,4 @@ impl<Caller: Send + 'static> Keeper<Caller> {
     fn uri(&self, (generation, volume): &Disk) -> String {
         format!("nbd+unix:///{volume}?socket={}", self.sockets.path(*generation).display())
     }
-}
-
-/// Another process does it. A thread that waited for the device could not be ended, so after a crash it would
-/// keep this agent's sockets from the next, which alone could serve it.
-fn sync_aside(link: PathBuf, then: impl FnOnce(bool) + Send + 'static) -> io::Result<()> {
-    let work = move || {
-        let sync = || {
-            // The link may lead to a mapping, which the agent may not open.
-            let Some(index) = kernel::devices()?.remove(&link) else { return Ok(()) };
-            let is_stacked_on = index.is_stacked_on().unwrap_or(true);
-            if is_stacked_on {
-                // Only a sync of the whole machine reaches those buffers, and that reports no errors.
-                kernel::run(&mut Command::new("sync"))?;
-            }
-            kernel::sync(Helper::of_this_process(), &link, index)?;
-            let why = "a mapping or a file system is still on it, whose writes can't be confirmed";
-            if is_stacked_on { Err(io::Error::other(why)) } else { Ok(()) }
-        };
-        let synced = sync().inspect_err(|error| {
-            warn!(link = %link.display(), %error, "can't sync a device that is being detached")
-        });
-        then(synced.is_ok());
-    };
-    thread::Builder::new().spawn(work).map(drop)
 }

@@ -79,13 +79,6 @@ impl Index {
         counts.try_into().map_err(|_| failure(text))
     }
 
-    /// Whether a mapping or a file system is on top of it. Those have buffers of their own.
-    pub fn is_stacked_on(self) -> io::Result<bool> {
-        let mut kinds = fs::read_dir("/sys/fs")?.flatten();
-        Ok(kinds.any(|it| it.path().join(format!("nbd{}", self.0)).exists())
-            || !self.mappings()?.is_empty())
-    }
-
     /// The names of the device mapper's devices on top of it. Any other holder's is empty.
     pub fn mappings(self) -> io::Result<Vec<String>> {
         let name = |holder: io::Result<fs::DirEntry>| {
@@ -131,7 +124,7 @@ pub fn writes_in_flight(backend: &Path) -> Option<(Index, usize)> {
 pub fn sync(helper: Option<Helper>, backend: &Path, index: Index) -> io::Result<()> {
     match helper {
         Some(helper) => helper.command_device(backend, DeviceCommand::Sync(index), None),
-        None => run(Command::new("sync").arg(index.path())),
+        None => super::syncing::sync_in_child(&index.path()),
     }
 }
 

@@ -19,6 +19,7 @@ mod links;
 mod loans;
 mod owner;
 mod resizer;
+mod syncing;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::os::unix::net::UnixStream;
@@ -35,6 +36,7 @@ pub use self::kernel::{DeviceCommand, Index, Kernel, writes_in_flight};
 use self::loans::Loans;
 pub use self::owner::claim_folder;
 pub use self::resizer::{RESIZER_VERB, run_resizer};
+pub use self::syncing::{SYNC_VERB, run_sync};
 use crate::frontend::Frontend;
 use crate::sockets::Sockets;
 

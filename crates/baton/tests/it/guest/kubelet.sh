@@ -55,6 +55,8 @@ attach() {
     strings /answer | grep -o '{"device.*}'
 }
 detach() { ok ControllerUnpublishVolume "$(text 1 "$1")"; }
+# A detach from under a mount says once that writes may be lost (L920).
+fence() { answers 15 ControllerUnpublishVolume "$(text 1 "$1")"; detach "$1"; }
 link_in() { echo "$1" | cut -d '"' -f 4; }
 # stage VOLUME GRANT and publish VOLUME GRANT POD CAPABILITY READ_ONLY print their requests.
 stage() { text 1 "$1"; entry 2 any "$2"; text 3 "/kubelet/staged-$1"; field 4 "$files"; }
@@ -109,13 +111,13 @@ grep -q saved /kubelet/staged-d/file
 [ "$(size /kubelet/staged-d)" -gt $((200 << 20)) ]
 
 echo "After a fence, the next stage replaces the dead mount"
-detach d
+fence d
 ok NodeStageVolume "$(stage d "$(attach d h1)")"
 echo more >/kubelet/staged-d/more
 sync /kubelet/staged-d/more
 
 echo "So does the next publishing, since kubelet may take the volume for staged (H770)"
-detach d
+fence d
 ok NodePublishVolume "$(publish d "$(attach d h1)" one "$files" 0)"
 echo again >>/kubelet/one-d/more
 sync /kubelet/one-d/more

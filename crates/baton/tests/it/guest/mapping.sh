@@ -3,6 +3,8 @@
 # skips a header, and encrypts nothing.
 . /machine.sh
 insmod /dm-mod.ko
+rmmod nbd
+insmod /nbd.ko nbds_max=0 max_part=1
 export PATH=/bin:/usr/bin DM_DISABLE_UDEV=1
 crash h1
 echo 'devices = true' >>"$(config h1)"
@@ -52,4 +54,22 @@ wait_until have_ended "$a"
 
 echo "A detach from under a mapping says that it can't vouch for that mapping's writes"
 baton volume history a --dir /cluster | grep 'may be lost'
+
+echo "What is buffered for a partition is saved too"
+printf 'n\np\n1\n128\n\nw\n' | fdisk -u -S 32 -H 8 "$b" >/dev/null
+partition=$(readlink "$b")p1
+wait_until test -e "$partition"
+exec 3<"$partition"
+dd if=/records of="$partition" bs=64k skip=1 count=1 conv=notrunc status=none
+baton attachment disconnect b it --dir /cluster --retry-for 120 2>/warning 3<&-
+refuse grep 'may be lost' /warning
+exec 3<&-
+b=$(connect b)
+has "$b" 1
+
+echo "A mapping on a partition is noticed"
+wait_until test -e "$(readlink "$b")p1"
+dmsetup create on-partition --table "0 8192 linear $(readlink "$b")p1 0"
+baton attachment disconnect b it --dir /cluster --retry-for 120 2>/warning
+grep 'may be lost' /warning
 pass

@@ -88,6 +88,16 @@ impl Deadlines {
         self.with(key, |it| (it.is_forced, it.deadline) = (true, it.began + STANDSTILL_MAX));
     }
 
+    /// Its host has block devices, which keep writes that programs have been told are done. No standstill ends the
+    /// wait for those, unless it is forced.
+    pub fn allow_for_buffers(&self, key: Key) {
+        self.with(key, |it| {
+            if !it.is_forced {
+                it.deadline = it.began + EXTENSION_MAX + STANDSTILL_MAX;
+            }
+        });
+    }
+
     /// The agent has answered a later question, so it has writes left unless there is a verdict.
     pub fn note_busy(&self, key: Key) {
         self.with(key, |it| it.busy_at = Some(Instant::now()));
@@ -141,7 +151,8 @@ impl Wait {
         let has_advanced = self.seen.as_ref().is_some_and(|then| ownership.has_written_since(then));
         if is_ours && has_advanced && !self.is_forced {
             let extension = Duration::from_secs(size_bytes / BYTES_PER_S_MIN).min(EXTENSION_MAX);
-            self.deadline = Instant::now().min(self.began + extension) + STANDSTILL_MAX;
+            let earned = Instant::now().min(self.began + extension) + STANDSTILL_MAX;
+            self.deadline = self.deadline.max(earned);
         }
         self.seen = Some(ownership);
     }
@@ -220,6 +231,21 @@ mod tests {
             (Host { size_bytes: 1 << 40, ..busy }, 3620),
         ] {
             assert_eq!(waited_s(&Deadlines::default(), host).await, seconds);
+        }
+    }
+
+    /// L920.
+    #[tokio::test(start_paused = true)]
+    async fn no_standstill_ends_the_wait_for_a_devices_buffers_unless_it_is_forced() {
+        let key = (VolumeId(1), Generation(1));
+        for (is_forced, seconds) in [(false, 600), (true, 20)] {
+            let deadlines = Deadlines::default();
+            if is_forced {
+                deadlines.force(key);
+            }
+            deadlines.allow_for_buffers(key);
+            let host = Host { writes_for_s: 5, done_after_s: 600, ..STUCK };
+            assert_eq!(waited_s(&deadlines, host).await, seconds);
         }
     }
 

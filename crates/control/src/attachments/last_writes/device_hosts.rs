@@ -1,18 +1,22 @@
 //! Which hosts have block devices, and when each was last heard.
 //!
 //! Their kernels keep writes that programs have been told are done, and keep them while the agent is away.
-//! An agent that is away can't be asked whether it has devices, so each controller asks beforehand.
+//! An agent that is away can't be asked whether it has devices, so each controller asks beforehand. The catalog
+//! keeps the answer for one that starts meanwhile.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use baton_proto::admin::{Command, CommandError};
-use baton_proto::{HostId, Party};
+use baton_proto::{HostId, Party, Version};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::members::{Links, STALL};
+use crate::catalog::Catalog;
+use crate::failure::Result;
+use crate::members::{Links, STALL, Versions};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 /// An agent's settings can change in a handover, which may be too short to be seen here.
@@ -20,13 +24,27 @@ const ANSWER_LIFE: Duration = Duration::from_secs(60);
 /// An agent that has been away for longer is not expected back, so that a dead host's disks leave at once.
 const AWAY_MAX: Duration = Duration::from_secs(60);
 
-#[derive(Default)]
+/// A row of the catalog.
+#[derive(Serialize, Deserialize)]
+pub struct DeviceHost {
+    pub host: HostId,
+}
+
 pub struct DeviceHosts {
     heard_at: Mutex<HashMap<HostId, Instant>>,
+    /// Those that have told this controller that they have none.
+    without: Mutex<HashSet<HostId>>,
+    started_at: Instant,
+}
+
+impl Default for DeviceHosts {
+    fn default() -> Self {
+        Self { heard_at: Mutex::default(), without: Mutex::default(), started_at: Instant::now() }
+    }
 }
 
 impl DeviceHosts {
-    pub async fn watch(&self, links: &Links) {
+    pub async fn watch(&self, links: &Links, catalog: &Catalog, versions: &Versions) {
         let mut answered_at = HashMap::<HostId, Instant>::new();
         loop {
             answered_at
@@ -38,20 +56,52 @@ impl DeviceHosts {
             });
             let heard = heard.inspect(|host| self.note_heard(*host));
             let unknown = heard.filter(|host| !answered_at.contains_key(host));
-            let questions = Vec::from_iter(unknown.map(|host| self.ask(links, host)));
+            let learn = |host| async move {
+                self.ask(links, host).await?;
+                if versions.in_force() >= Version::UNSAVED_DETACHES {
+                    timeout(WATCH_INTERVAL, self.record(host, catalog)).await.ok()?.ok()?;
+                }
+                Some(host)
+            };
+            let questions = Vec::from_iter(unknown.map(learn));
             let (answered, ()) = tokio::join!(join_all(questions), sleep(WATCH_INTERVAL));
             answered_at.extend(answered.into_iter().flatten().map(|host| (host, Instant::now())));
         }
     }
 
-    /// Returns the host if it has answered.
-    async fn ask(&self, links: &Links, host: HostId) -> Option<HostId> {
+    /// `None` unless it has answered.
+    async fn ask(&self, links: &Links, host: HostId) -> Option<()> {
         let answer = links.command(Party::Host(host), Command::StrayDevices { over: Vec::new() });
         match timeout(WATCH_INTERVAL, answer).await.ok()?? {
-            Err(CommandError::Unsupported) => _ = self.heard_at.lock().remove(&host),
+            Err(CommandError::Unsupported) => {
+                self.without.lock().insert(host);
+                self.heard_at.lock().remove(&host);
+            }
             _ => self.add(host),
         }
-        Some(host)
+        Some(())
+    }
+
+    async fn record(&self, host: HostId, catalog: &Catalog) -> Result<()> {
+        let (mut transaction, row) = (catalog.transaction(), DeviceHost { host });
+        match (transaction.get::<DeviceHost>(&host.to_string()).await?, self.contains(host)) {
+            (None, true) => transaction.put(&row),
+            (Some(_), false) => transaction.delete(&row),
+            _ => return Ok(()),
+        }
+        Ok(transaction.commit().await?)
+    }
+
+    /// Asks the catalog about a host that has never answered this controller. It counts as away since that started.
+    pub async fn recall(&self, host: HostId, catalog: &Catalog) -> Result<()> {
+        let is_known = || self.contains(host) || self.without.lock().contains(&host);
+        if !is_known()
+            && catalog.get::<DeviceHost>(&host.to_string()).await?.is_some()
+            && !is_known()
+        {
+            self.heard_at.lock().insert(host, self.started_at);
+        }
+        Ok(())
     }
 
     /// It has just answered.
