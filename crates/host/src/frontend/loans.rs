@@ -24,6 +24,10 @@ impl Frontend {
             return Poll::Ready(Err("it can grow only once its writes have room".into()));
         }
         let client = self.clients.get_mut(&token).expect("it was just found");
+        // Those have yet to be read, and a connection that drains reads no more.
+        if client.resends.is_some() {
+            return Poll::Ready(Err("the kernel has yet to resend its requests".into()));
+        }
         // The kernel may read no reply until it has sent its next request.
         if is_overdue && client.has_unsent() {
             return Poll::Ready(Err("the kernel is slow to read its replies".into()));

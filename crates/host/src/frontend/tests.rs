@@ -340,3 +340,17 @@ fn a_devices_held_write_is_not_let_go_for_a_guest_that_has_ended_unseen() {
     host.frontend.release(Time(0), GRANT.generation, &mut host.agent);
     assert!(given(&host).is_empty(), "a dead guest's write is on its way");
 }
+
+/// L1524.
+#[test]
+fn a_growth_keeps_no_device_from_resending_its_requests() {
+    let mut host = Host::new();
+    host.frontend.has_devices = true;
+    let mut device = host.connect();
+    let resends = crate::client::Resends::new(Time(0), <_>::default(), 1);
+    host.frontend.clients.values_mut().next().unwrap().resends = Some(Box::new(resends));
+    _ = host.frontend.lend(DiskKey { volume: VolumeId(1), generation: GRANT.generation }, false);
+    device.write_all(&write(OLD_BYTES)).unwrap();
+    host.turn(|| {});
+    assert!(!host.frontend.clients.values().any(Client::is_unused), "it has not been read");
+}
