@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use baton_core::agent::Machine;
-use baton_proto::{Generation, Serial};
+use baton_proto::{Generation, Serial, checksum};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
@@ -25,7 +25,9 @@ pub fn load(path: &Path, serial: Serial, restored: BTreeSet<Generation>) -> Mach
     let (slots, document) = Slots::open(path).inspect_err(complain).ok().unzip();
     let last: Option<Saved> = document.flatten().and_then(|it| serde_json::from_slice(&it).ok());
     let machine = match last.clone() {
-        None => Machine { mark: baton_net::entropy() as u16, before_join: BTreeSet::new() },
+        // An earlier release has saved those, and may have been shut out since. The mark is not drawn at random, or
+        // a machine that can't keep it would take its own sessions for another's.
+        None => Machine { mark: checksum(&serial.0.to_le_bytes()) as u16, before_join: restored },
         Some(last) if last.serial != serial => Machine { before_join: restored, ..last.machine },
         Some(last) => {
             Machine { before_join: &last.machine.before_join & &restored, ..last.machine }
@@ -49,10 +51,19 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let set = |numbers: &[u64]| BTreeSet::from_iter(numbers.iter().copied().map(Generation));
         let start = |serial, saved| load(&folder.path().join("m"), Serial(serial), set(saved));
-        let Machine { mark, before_join } = start(0, &[1]);
+        let Machine { mark, before_join } = start(0, &[]);
         assert_eq!(before_join, set(&[]));
         assert_eq!(start(0, &[1, 2]), Machine { mark, before_join });
         assert_eq!(start(7, &[1, 2]), Machine { mark, before_join: set(&[1, 2]) });
         assert_eq!(start(7, &[2, 3]), Machine { mark, before_join: set(&[2]) });
+    }
+
+    /// L1520.
+    #[test]
+    fn a_machine_with_no_mark_yet_suspects_each_of_its_exports_but_not_its_own_sessions() {
+        let start =
+            |serial| load(Path::new("/proc/no/folder"), Serial(serial), [Generation(1)].into());
+        assert_eq!(start(2).before_join, [Generation(1)].into());
+        assert!(start(2).mark == start(2).mark && start(2).mark != start(1).mark);
     }
 }
