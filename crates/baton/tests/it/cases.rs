@@ -24,6 +24,7 @@ cases! {
     #[ignore = "a guest"] dead_writer_resent_late {}
     #[ignore = "slow"] failing_agents_keep_a_guest_hanging {}
     #[ignore = "slow"] replay_undoes_another_connections_write {}
+    #[ignore = "it waits for set times"] new_guest_is_called_paused {}
     #[ignore = "it waits for set times"] eperm_for_a_replayed_write_that_landed {}
     #[ignore = "a guest"] overlapping_writes_never_catch_up {}
     new_disk_takes_a_used_slot {}
