@@ -43,6 +43,20 @@ fn a_vhost_user_guest_is_refused_only_what_lies_past_the_targets_size() {
     assert_eq!(firsts, [2, 1, 0]);
 }
 
+#[test]
+fn a_write_past_an_end_within_the_targets_last_block_is_refused() {
+    baton_known_bug::known_bug!("W1526" fails with "it lies past the end");
+    let mut story = Story::owner(1);
+    story.export.volumes[0].vhost_user.0 = Some(VhostUserDisk { slot: 0, serial: "a".into() });
+    story.restart();
+    let end = SIZE_BLOCKS * 4 * KIB + 512;
+    let (blocks, overhang) = baton_proto::in_blocks(end);
+    story.commit(1, &Record::Grow { blocks, overhang });
+    let write = story.write(1, end, 512, 1);
+    story.serve_all();
+    assert!(!story.is_acknowledged(write), "it lies past the end");
+}
+
 /// W936.
 #[test]
 fn a_lost_block_is_mended_by_a_write_of_all_that_the_volume_has_of_it() {
