@@ -125,6 +125,11 @@ pub enum Failure {
     Closed(String),
     #[error("attachment {0} is made of connections: add or delete one of those")]
     Connected(String),
+    #[error(
+        "another machine has served attachment {0} under its host's name, so its writes are refused and its \
+         guest is stale: end its guests on both machines, and then delete the attachment and create it again"
+    )]
+    ServedElsewhere(String),
     #[error("volume {0} has too many connections: delete those that are closed")]
     TooManyConnections(String),
     #[error("{0} presents no block devices: set `devices = true` in its agent's configuration")]
@@ -566,6 +571,7 @@ impl Failure {
             Elsewhere(..) | Closed(_) | Connected(_) | TooManyConnections(_) | NoDevices(_) => {
                 Code::Conflict
             }
+            ServedElsewhere(_) => Code::Conflict,
             Busy | TooManyPins(_) => Code::Busy,
             NoRoomToClone(..) => Code::NoRoom,
             NoPlace(self::NoPlace::NoRoom) | FullNodes(..) | NoRoomToRevert { .. } => Code::NoRoom,

@@ -1,6 +1,7 @@
 //! Hosts: showing them, and the commands that they take.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use baton_proto::admin::{Command, CommandError, Done, Export};
 use baton_proto::{Grant, HostId, Identity, Party, Role, Version};
 
 use crate::attachments::last_writes::LastWrites;
-use crate::catalog::rows::{Disk, Exported, Host};
+use crate::catalog::rows::{Attachment, Disk, Exported, Host};
 use crate::catalog::{Catalog, Transaction};
 use crate::failure::{CONTENDED, Failure, Result, check_name, known};
 use crate::intent::Intent;
@@ -29,6 +30,9 @@ pub enum Absence {
 }
 
 pub type Absentees = BTreeMap<String, Absence>;
+
+/// A migration's beginning must also have time for its destination.
+const SUPERSEDED_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 
 part! {
     pub struct Hosts {
@@ -115,6 +119,21 @@ impl Hosts {
     pub async fn ready(&self, name: &str) -> Result<HostId> {
         let host = self.registrar.known_host(name).await?;
         self.check_up(host).map(|()| host)
+    }
+
+    /// Refuses an attachment whose guest is stale, by its host's word. A host that is silent holds nothing up.
+    pub async fn check_not_superseded(&self, attachment: &Attachment) -> Result<()> {
+        let host = Party::Host(HostId::named(&attachment.host));
+        let ask =
+            |generation| self.links.command_if_alive(host, Command::CheckVacant { generation });
+        let generations = BTreeSet::from_iter(attachment.disks.iter().map(|it| it.generation));
+        let answers =
+            futures_util::future::join_all(Vec::from_iter(generations.into_iter().map(ask)));
+        let answers = tokio::time::timeout(SUPERSEDED_TIMEOUT, answers).await.unwrap_or_default();
+        match answers.iter().any(|it| matches!(it, Some(Err(CommandError::Refused(_))))) {
+            true => Err(Failure::ServedElsewhere(attachment.name.clone())),
+            false => Ok(()),
+        }
     }
 
     /// Returns the path of the export's socket.

@@ -162,6 +162,9 @@ impl Exports {
             Command::Probe { shard, within_us } => {
                 Ok(Done::Reaches(agent.probe(now, shard, within_us)))
             }
+            Command::CheckVacant { generation } if self.superseded.contains(&generation) => {
+                Err(CommandError::Refused("another machine has served it".into()))
+            }
             Command::CheckVacant { generation } => {
                 // A device is open whether or not it has a guest.
                 let is_unused = (self.ended.get(&generation))
@@ -223,6 +226,10 @@ impl Exports {
                  refused here: end its guests on both, and then delete the attachment and create it again"
             );
         }
+    }
+
+    pub fn superseded(&self) -> &BTreeSet<Generation> {
+        &self.superseded
     }
 
     pub fn note_marked(&mut self, order: u64) {

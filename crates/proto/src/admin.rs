@@ -99,6 +99,7 @@ pub enum AdminMessage {
     /// them to whoever connects. Version 18 has `Revoked` and `Revocations` instead.
     ShutOuts(Box<SignedRoster>),
     /// From a host agent, every second while it has any: the attachments whose guests an I/O error has paused.
+    /// Those that are [`SUPERSEDED`] or [`ARRIVED_PAUSED`] are among them.
     PausedGuests(Vec<String>),
 }
 
@@ -736,6 +737,13 @@ pub enum CommandError {
     #[error("the drive is not blank")]
     NotBlank,
 }
+
+/// Comes before the name of an attachment that another machine has served under its host's name. That host refuses its
+/// writes, and answers a [`Command::CheckVacant`] with [`CommandError::Refused`]. No name has these characters.
+pub const SUPERSEDED: &str = "(superseded) ";
+
+/// Comes before the name of one whose guest is paused, and has never written on that host. Only its last host knew why.
+pub const ARRIVED_PAUSED: &str = "(arrived paused) ";
 
 /// What a migration's source knows of its guest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -90,6 +90,8 @@ impl Version {
     pub const ROW_PRICES: Self = Self(22);
     /// The catalog says which hosts have block devices, and which detaches may have lost what those had buffered.
     pub const UNSAVED_DETACHES: Self = Self(22);
+    /// A host also tells of superseded attachments, and of guests that may have arrived paused.
+    pub const PREFIXED_GUESTS: Self = Self(22);
 }
 
 thread_local! {

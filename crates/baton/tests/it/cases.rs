@@ -56,7 +56,7 @@ cases! {
     bad_cores_stick {}
     check_passes_a_busy_drive {}
     #[ignore = "it waits for set times"] status_calls_served_volumes_held {}
-    #[ignore = "a guest"] moved_guest_stays_paused_unnamed { known_bug!("W945" fails with "a guest paused" | "does not name"); }
+    #[ignore = "a guest"] moved_guest_stays_paused_unnamed {}
     #[ignore = "a guest"] plain_guest_paused_unnamed {}
     #[ignore = "a guest"] why_misses_a_paused_guest {}
     #[ignore = "a guest"] top_counts_refused_writes {}
@@ -131,6 +131,7 @@ cases! {
     #[ignore = "a guest"] plugged_leftover_passes_for_a_switch {}
     #[ignore = "needs QEMU 10"] paused_guest_is_saved_and_then_refused {}
     #[ignore = "slow"] two_machines_share_a_generation {}
+    superseded_attachment_passes_for_well {}
 }
 
 fn run(name: &str) {

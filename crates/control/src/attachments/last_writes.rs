@@ -168,6 +168,7 @@ mod tests {
     use super::*;
     use crate::attachments::disks::record_unsettled;
     use crate::catalog::rows::{Attachment, DiskStage};
+    use crate::intent::{Caller, Intent};
     use crate::rig::Rig;
 
     /// Leaves a VM as an unplug of its second disk does, while that waits.
@@ -200,6 +201,30 @@ mod tests {
         };
         let steps = Vec::from_iter(rig.members.lock().commands.iter().filter_map(step));
         assert_eq!(steps, ["finish", "close"]);
+    }
+
+    /// L920. It is another controller that has heard of the host's devices.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_detach_from_an_absent_host_with_devices_says_at_each_repeat_that_writes_may_be_lost()
+    {
+        let rig = Rig::new().await;
+        let mut vm = begin_unplug(&rig).await;
+        vm.host = "absent".into();
+        let mut transaction = rig.catalog.transaction();
+        transaction.put(&vm);
+        transaction.put(&DeviceHost { host: HostId::named("absent") });
+        transaction.commit().await.unwrap();
+        let attachments = &rig.calls.attachments;
+        let intent = Intent::new(<_>::default(), Caller::new(|| true));
+        rig.calls.hosts.last_writes().force(&vm.disks);
+        attachments.detach("vm", &intent).await.unwrap();
+        assert_eq!(attachments.unsaved(Some("vm"), &[]).await.unwrap(), ["root", "data"]);
+
+        let volumes = vec!["root".to_owned()];
+        let new =
+            NewAttachment { name: "next".into(), host: "h1".into(), volumes, ..Default::default() };
+        attachments.attach(&new).await.unwrap();
+        assert_eq!(attachments.unsaved(Some("vm"), &[]).await.unwrap(), ["data"]);
     }
 
     /// L321.

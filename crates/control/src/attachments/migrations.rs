@@ -189,6 +189,7 @@ impl Migrations {
         }
         self.hosts.check_takes_vms(&new.to)?;
         self.hosts.ready(&new.to).await?;
+        self.hosts.check_not_superseded(&attachment).await?;
         let generation = self.numbers.generation(attachment.highest).await?;
         let migration = Migration {
             id: new.id.clone(),

@@ -86,6 +86,7 @@ impl Attachments {
             Some(old)
                 if old.host == new.host && old.disks.iter().map(|d| &d.name).eq(&new.volumes) =>
             {
+                self.hosts.check_not_superseded(&old).await?;
                 old
             }
             Some(old) => return Err(Failure::Exists("attachment", old.name)),

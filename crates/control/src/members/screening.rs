@@ -28,8 +28,12 @@ pub fn screen(message: Message) -> Option<AdminMessage> {
         AdminMessage::HostJoins { ref generations, .. } => generations.len() <= EXPORTS_MAX,
         AdminMessage::Holds(ref it) => it.chain.len().max(it.trusted.len()) <= PEM_BYTES_MAX,
         AdminMessage::PausedGuests(ref names) => {
-            names.len() <= PAUSED_GUESTS_MAX
-                && names.iter().all(|it| baton_proto::is_valid_name(it))
+            let is_valid = |it: &String| {
+                let prefixes = [baton_proto::admin::SUPERSEDED, baton_proto::admin::ARRIVED_PAUSED];
+                let name = prefixes.iter().find_map(|prefix| it.strip_prefix(prefix));
+                baton_proto::is_valid_name(name.unwrap_or(it))
+            };
+            names.len() <= PAUSED_GUESTS_MAX && names.iter().all(is_valid)
         }
         // Those who keep these cut them short.
         AdminMessage::Latencies(_) | AdminMessage::Runs(_) => true,

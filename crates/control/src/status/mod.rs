@@ -178,6 +178,7 @@ impl Status {
             let holds = or_else(self.migration_holds.problems(&stalled), || Ok(Vec::new())).await;
             problems.extend(holds.unwrap_or_default());
             problems.extend(self.of_paused_guests());
+            problems.extend(self.of_superseded());
             problems.extend(self.keys.issuer.problems(&roster));
             problems.extend(self.versions.problems());
             problems.extend(self.schedules.problems());
@@ -237,6 +238,21 @@ impl Status {
                      For a guest that libvirt does not run, add `--qmp SOCKET`.",
                     hosts.join(" ")
                 ),
+            )
+        })
+    }
+
+    fn of_superseded(&self) -> Option<Problem> {
+        let names = Vec::from_iter(self.paused_guests.superseded());
+        (!names.is_empty()).then(|| {
+            warning(
+                format!(
+                    "{} attachments refuse all writes, since another machine has served them under their \
+                     hosts' names: {}",
+                    names.len(),
+                    list(&names)
+                ),
+                "End their guests on both machines. Then delete each attachment, and create it again.".to_owned(),
             )
         })
     }

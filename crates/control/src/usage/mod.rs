@@ -97,6 +97,12 @@ impl Usage {
                 other => failure = other.err(),
             }
         }
+        if self.paused_guests.superseded().contains(name) {
+            for disk in &mut disks {
+                disk.waits_for = api::WaitsFor::Host;
+                disk.explanation = Failure::ServedElsewhere(name.to_owned()).to_string();
+            }
+        }
         match failure {
             Some(failure) if disks.is_empty() => Err(failure),
             _ => Ok(VmWaits { attachment: attachment.name, disks }),

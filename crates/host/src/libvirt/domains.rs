@@ -55,7 +55,8 @@ pub enum Disks {
 struct Domain {
     disks: Disks,
     sighting: Sighting,
-    has_failed: bool,
+    /// Its last state, if that is `Failed` or `Paused`.
+    pause: Option<State>,
 }
 
 impl Domain {
@@ -124,8 +125,7 @@ impl Domains {
         let (prompts, ends) = Default::default();
         let watched_since = watched_since.unwrap_or_else(baton_net::now);
         let surveyed = connection.domains()?.into_iter().chain(active.keys().copied()).collect();
-        let here =
-            |(uuid, disks)| (uuid, Domain { disks, sighting: Sighting::Here, has_failed: false });
+        let here = |(uuid, disks)| (uuid, Domain { disks, sighting: Sighting::Here, pause: None });
         let domains = active.into_iter().map(here).collect();
         let mut this = Self { connection, scope, domains, surveyed, prompts, ends, watched_since };
         for uuid in this.surveyed.clone() {
@@ -151,13 +151,16 @@ impl Domains {
         self.prompts.pop_first()
     }
 
-    /// The generations whose guests an I/O error has paused.
-    pub fn failed(&self) -> BTreeSet<Generation> {
-        let listed = self.domains.values().filter_map(|domain| match &domain.disks {
-            Disks::Listed(all) if domain.has_failed => Some(all),
-            _ => None,
-        });
-        listed.flatten().copied().collect()
+    /// The generations whose guests are paused, each with whether libvirt blames an I/O error.
+    pub fn paused(&self) -> BTreeMap<Generation, bool> {
+        let listed =
+            self.domains.values().filter_map(|domain| match (&domain.disks, domain.pause) {
+                (Disks::Listed(all), Some(pause)) => {
+                    Some(all.iter().map(move |it| (*it, pause == State::Failed)))
+                }
+                _ => None,
+            });
+        listed.flatten().collect()
     }
 
     /// A generation whose guest has ended. Another may have taken its place by now.
@@ -214,7 +217,7 @@ impl Domains {
         Ok(match (heard, self.connection.state(uuid)?) {
             (Sighting::Migrated(_), None | Some(State::Migrated)) => heard,
             (_, Some(State::PostCopy)) => Sighting::PostCopy,
-            (_, Some(State::Here | State::Failed)) => Sighting::Here,
+            (_, Some(State::Here | State::Failed | State::Paused)) => Sighting::Here,
             _ => Sighting::None,
         })
     }
@@ -243,13 +246,13 @@ impl Domains {
         let sighting = match (state, &known) {
             (Some(State::Inactive), _) | (None, None) => return Ok(()),
             (Some(State::Stopped), _) => Sighting::Stopped,
-            (Some(State::Here | State::Failed), _) => Sighting::Here,
+            (Some(State::Here | State::Failed | State::Paused), _) => Sighting::Here,
             (Some(State::PostCopy), _) => Sighting::PostCopy,
             (Some(State::Migrated), _) => Sighting::Migrated(baton_net::now()),
             (None, Some(known)) => known.sighting,
         };
-        let has_failed =
-            state.map_or(known.as_ref().is_some_and(|it| it.has_failed), |it| it == State::Failed);
+        let pause = state.or(known.as_ref().and_then(|it| it.pause));
+        let pause = pause.filter(|it| matches!(it, State::Failed | State::Paused));
         let is_start = known.as_ref().is_none_or(|it| it.sighting != Sighting::Here)
             && sighting == Sighting::Here;
         let disks = match (&self.scope, known.map(|it| it.disks)) {
@@ -279,7 +282,7 @@ impl Domains {
         {
             self.prompts.extend(all);
         }
-        self.domains.insert(uuid, Domain { disks, sighting, has_failed });
+        self.domains.insert(uuid, Domain { disks, sighting, pause });
         Ok(())
     }
 

@@ -14,7 +14,7 @@ mod rpc;
 mod tests;
 mod watcher;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::path::Path;
 use std::sync::mpsc::{Receiver, Sender};
@@ -57,7 +57,7 @@ pub struct Libvirt<Asker> {
     departures: Departures,
     /// Who is to be told of post-copy, and when.
     draining: VecDeque<(Time, Asker)>,
-    failed: BTreeSet<Generation>,
+    failed: BTreeMap<Generation, bool>,
     pause: Pause,
     pauses: u64,
 }
@@ -105,7 +105,7 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
             reports,
             departures,
             draining: VecDeque::new(),
-            failed: BTreeSet::new(),
+            failed: BTreeMap::new(),
             pause: Pause::None,
             pauses: 0,
         })
@@ -141,8 +141,8 @@ impl<Asker: Send + 'static> Libvirt<Asker> {
         matches!(self.pause, Pause::Begun { .. }) && self.draining.is_empty()
     }
 
-    /// The generations whose guests an I/O error has paused, by the news so far.
-    pub fn failed(&self) -> &BTreeSet<Generation> {
+    /// The generations whose guests are paused, each with whether libvirt blames an I/O error.
+    pub fn paused(&self) -> &BTreeMap<Generation, bool> {
         &self.failed
     }
 

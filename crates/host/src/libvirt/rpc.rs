@@ -40,6 +40,8 @@ pub enum State {
     Here,
     /// The same, but an I/O error has paused it.
     Failed,
+    /// The same, but libvirt says that a user has paused it. It says so of any guest that has arrived paused.
+    Paused,
     /// It is paused, and sends the rest of its memory to a destination that runs it.
     PostCopy,
     Migrated,
@@ -147,6 +149,7 @@ impl Connection {
         };
         // `virDomainState`, and its reason.
         Ok(Some(match (answer.try_get_u32()?, answer.try_get_u32()?) {
+            (3, 1) => State::Paused,
             (3, 5) => State::Failed,
             (3, 12 | 13) => State::PostCopy,
             (5, 0) => State::Inactive,
@@ -228,6 +231,7 @@ fn decode_event(procedure: u32, mut body: Bytes) -> io::Result<Option<Event>> {
     }
     // `virDomainEventType`, and its detail.
     let state = match take_words(&mut body)? {
+        [3, 0] => State::Paused,
         [3, 2] => State::Failed,
         [3, 7 | 8] => State::PostCopy,
         [2..=4, _] => State::Here,

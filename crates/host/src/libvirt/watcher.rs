@@ -1,6 +1,6 @@
 //! The thread that keeps a connection to libvirt, and answers questions over it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
@@ -37,7 +37,7 @@ pub enum Report<Asker> {
     Prompt(Generation),
     Ended(Generation),
     /// These are now all whose guests an I/O error has paused.
-    Failed(BTreeSet<Generation>),
+    Failed(BTreeMap<Generation, bool>),
     /// With the number of the pause, and the connection if there is one.
     Paused(u64, Option<Subscription>),
     Answer(Asker, Generation, Sighting),
@@ -150,7 +150,7 @@ struct Link {
     /// Why the last try to connect failed, so that it is logged once.
     problem: Option<String>,
     /// As it was last reported.
-    failed: BTreeSet<Generation>,
+    failed: BTreeMap<Generation, bool>,
 }
 
 impl Link {
@@ -225,7 +225,7 @@ impl Link {
     }
 
     fn pass_on<Asker>(&mut self, report: &impl Fn(Report<Asker>)) {
-        let failed = self.domains.as_ref().map(Domains::failed).unwrap_or_default();
+        let failed = self.domains.as_ref().map(Domains::paused).unwrap_or_default();
         if failed != self.failed {
             self.failed = failed.clone();
             report(Report::Failed(failed));

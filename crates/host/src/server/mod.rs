@@ -12,6 +12,7 @@ use std::time::Duration;
 use baton_core::agent::{self, Agent, Standing};
 use baton_daemon::ClusterVersion;
 use baton_net::{Awaited, Credentials, Directory, Endpoint, NEVER, Place, Poller};
+use baton_proto::admin::{ARRIVED_PAUSED, SUPERSEDED};
 use baton_proto::admin::{AdminMessage, Command, Done, Whereabouts};
 use baton_proto::limits::PAUSED_GUESTS_MAX;
 use baton_proto::{Generation, HostId, Link, Message, Party, Time, Version};
@@ -278,7 +279,8 @@ impl Server {
                  them, use `baton migration switch` or `finish`, and otherwise `abort`"
             ),
             agent::Event::Superseded(generation) => {
-                self.exports.note_superseded(generation, &self.agent)
+                self.exports.note_superseded(generation, &self.agent);
+                self.frontend.latencies.expect_report(now);
             }
             agent::Event::Marked { id } => self.exports.note_marked(id),
             agent::Event::ExportChanged(generation) => {
@@ -307,7 +309,7 @@ impl Server {
                 News::Answer(asker, whereabouts) => self.tell(now, asker, whereabouts),
             }
         }
-        if !self.libvirt.failed().is_empty() {
+        if !self.libvirt.paused().is_empty() || !self.exports.superseded().is_empty() {
             self.frontend.latencies.expect_report(now);
         }
     }
@@ -408,17 +410,26 @@ impl Server {
     /// It goes with the latencies, and keeps those coming while there are any such guests.
     #[cold]
     fn report_paused_guests(&mut self, now: Time) {
-        let paused = self.frontend.refused(now).chain(self.libvirt.failed().iter().copied());
+        let by_libvirt = |has_failed| {
+            self.libvirt.paused().iter().filter(move |it| *it.1 == has_failed).map(|it| *it.0)
+        };
+        let paused = self.frontend.refused(now).chain(by_libvirt(true));
+        let arrived = by_libvirt(false).filter(|it| self.frontend.written_at(*it) == Time(0));
         // A guest that is fenced must stay paused.
         let paused = paused.filter(|&it| self.agent.standing(it) != Some(Standing::Fenced));
-        let names: BTreeSet<_> =
-            paused.filter_map(|it| self.agent.exported(it)).map(|it| it.attachment).collect();
+        let name = |generation| Some(self.agent.exported(generation)?.attachment);
+        let superseded = self.exports.superseded().iter().filter_map(|it| name(*it));
+        let superseded = superseded.map(|it| format!("{SUPERSEDED}{it}"));
+        let arrived = arrived.filter_map(name).map(|it| format!("{ARRIVED_PAUSED}{it}"));
+        let others =
+            superseded.chain(arrived).filter(|_| self.version.get() >= Version::PREFIXED_GUESTS);
+        let names: BTreeSet<_> = paused.filter_map(name).chain(others).collect();
         if !names.is_empty() && self.version.get() >= Version::PAUSED_GUESTS {
             self.tell_controllers(AdminMessage::PausedGuests(
                 names.into_iter().take(PAUSED_GUESTS_MAX).collect(),
             ));
         }
-        if self.frontend.has_refusals() || !self.libvirt.failed().is_empty() {
+        if self.frontend.has_refusals() || !self.libvirt.paused().is_empty() {
             self.frontend.latencies.expect_report(now);
         }
     }

@@ -44,7 +44,7 @@ buffer 2
 has "$a" 1
 $CRASH h1
 detach
-grep 'may be lost' /warning
+grep 'writes buffered.*may be lost' /warning
 # Powering off would wait for the device.
 start h1
 pass
