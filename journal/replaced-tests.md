@@ -1770,7 +1770,7 @@ Each was seen to pass. None was tried against a planted bug, and nobody else has
 | `overload_is_pushed_back_and_changes_no_target` | It is back as it was before it allowed 16 handovers, and allows none ([T890](bugs/T890-balancing-in-a-test-of-overload.md)). The copy of it with no controller has gone, since it asked nothing more. | Not reviewed yet. |
 | The rule of `check/` that targets don't flap | Any handover was excused if the controller had logged some move of that volume. It must now match an earlier order to leave that very node, and for load to go to that very node. Still only one is excused. A change may now cost only three epochs, and faults that had no limit have one on handovers that nobody ordered. `nothing` and `fill-devices-in-turn` are new faults. | Not reviewed yet. |
 
-## A join with another address, and a count of snapshots
+## A join with another address, a count of snapshots, and a rule for doubts
 
 Nobody else has read these yet.
 
@@ -1798,3 +1798,4 @@ Nobody else has read these yet.
 | Test | What it does now | Review |
 | --- | --- | --- |
 | `resume_fails_after_an_outage` | Its agent is down for 32 s, and not 17. The holder now bridges the first 15 s, so the old outage no longer showed [H972](bugs/H972-resume-fails-after-an-outage.md). It demands the same. | Not reviewed yet. |
+| `a_rebooted_replica_holds_up_its_volume_only_if_the_other_two_are_apart` | It tested the rule that caused [W1546](bugs/W1546-status-calls-held-volumes-served.md). Its successor demands the target's word, and the cases of W944 and W1546 check that word on real processes. |

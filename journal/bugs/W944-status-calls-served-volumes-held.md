@@ -18,16 +18,15 @@ One replica's wait after a reboot is reported as its volume's (`control/src/memb
 
 ## Fix
 
-A volume with one replica in doubt is not held if a target on another shard serves it without that replica. The reports show that: the target misses the rebooted shard, or else reaches the shards that this one misses.
+The controller asks the target of each such volume for its state, which a target gives only if a majority confirms it. The volume is served if its voters make a majority without those in doubt and those whose drives hang (`control/src/nodes/bypassed_doubts.rs`).
 
 The proposal was to go by any target that serves. But a target counts a rebooted replica towards its majority, so held volumes would have passed for served.
-
-Reports say whom a shard misses, but not for which volume. So where both shards miss the same one, the controller looks up in the catalog whether that has a replica.
+A first fix went by whom the two shards' reports miss. That still called a volume held when both missed some fourth node, and it caused [W1546](W1546-status-calls-held-volumes-served.md).
 
 ## What it cost
 
-One read of the catalog each second, and for each `status`, for each volume that has a target and passes for held.
+One request each second for each such volume. While any is held, `status` takes 250 ms longer.
 
 ## Tests
 
-`a_rebooted_replica_holds_up_its_volume_only_if_the_other_two_are_apart`, and the case `status_calls_served_volumes_held`.
+`a_rebooted_replica_holds_up_its_volume_unless_the_target_has_shown_otherwise`, and the case `status_calls_served_volumes_held`.

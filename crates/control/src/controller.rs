@@ -30,6 +30,7 @@ use crate::members::{
 };
 use crate::metrics::Metrics;
 use crate::nodes::additions::DriveAdditions;
+use crate::nodes::bypassed_doubts::BypassedDoubts;
 use crate::nodes::catch_up::CatchUps;
 use crate::nodes::domains::DomainDrains;
 use crate::nodes::doubts::Doubts;
@@ -106,6 +107,7 @@ pub struct Controller {
     pub deposits: Arc<Deposits>,
     pub standby_guard: Arc<StandbyGuard>,
     pub unheld: Arc<Unheld>,
+    pub bypassed_doubts: Arc<BypassedDoubts>,
     pub reconciler: Arc<Reconciler>,
     pub leadership: Arc<Leadership>,
 }
@@ -385,7 +387,8 @@ impl Controller {
             &volume_changes,
             &replaced,
         );
-        let doubts = Doubts::new(&catalog, &links, &fleet, &holds);
+        let bypassed_doubts = BypassedDoubts::new(&targets, &fleet);
+        let doubts = Doubts::new(&catalog, &links, &fleet, &holds, &bypassed_doubts);
         let node_problems = NodeProblems::new(&upkeep, &links, &fleet, &versions, &write_offs);
         let gauges = Gauges::new(&fleet, &continuity, &metrics, &hosts, &node_views, &unheld);
         let schedules = Schedules::new(
@@ -499,6 +502,7 @@ impl Controller {
             deposits,
             standby_guard,
             unheld,
+            bypassed_doubts,
             reconciler,
             leadership,
         }

@@ -198,6 +198,7 @@ async fn work(controller: &Arc<Controller>, config: &Config, ready: &AtomicBool)
     parts.spawn(controller.reception.clone().save_marks());
     parts.spawn(controller.calls.settings.clone().follow());
     parts.spawn(controller.unheld.clone().watch());
+    parts.spawn(controller.bypassed_doubts.clone().watch());
     parts.spawn(controller.calls.hosts.last_writes().clone().watch_hosts());
     parts.spawn(controller.calls.schedules.clone().run());
     parts.spawn(controller.standby_guard.clone().run());

@@ -56,6 +56,7 @@ cases! {
     bad_cores_stick {}
     check_passes_a_busy_drive {}
     #[ignore = "it waits for set times"] status_calls_served_volumes_held {}
+    #[ignore = "slow"] status_calls_held_volumes_served {}
     #[ignore = "a guest"] moved_guest_stays_paused_unnamed {}
     #[ignore = "a guest"] plain_guest_paused_unnamed {}
     #[ignore = "a guest"] why_misses_a_paused_guest {}

@@ -13,7 +13,7 @@ use baton_proto::peer::{Health, Space};
 use baton_proto::{ControlId, Generation, Identity, Party, ShardId, VolumeId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
-use super::{Places, Reports, Roster};
+use super::{Reports, Roster};
 use crate::catalog::rows::Node;
 use crate::failure::Failure;
 use crate::problems::STUCK_FLUSH_US;
@@ -51,7 +51,7 @@ struct Inner {
     turned_away_elsewhere: BTreeMap<ControlId, (Instant, Vec<String>)>,
     /// The controllers that are alive, and that this one does not hear.
     cut_off: Vec<String>,
-    doubted_places: Arc<Places>,
+    bypassed_doubts: BTreeSet<VolumeId>,
     catalog_failure: Option<Failure>,
     write_failure: Option<Failure>,
     last_generation: Generation,
@@ -101,7 +101,7 @@ impl Fleet {
             turned_away: BTreeMap::new(),
             turned_away_elsewhere: BTreeMap::new(),
             cut_off: Vec::new(),
-            doubted_places: Arc::default(),
+            bypassed_doubts: BTreeSet::new(),
             catalog_failure: None,
             write_failure: None,
             last_generation: Generation::default(),
@@ -326,14 +326,13 @@ impl Fleet {
     }
 
     pub fn reports(&self) -> Reports {
-        let places = self.inner.lock().doubted_places.clone();
+        let bypassed = self.inner.lock().bypassed_doubts.clone();
         Reports::new(self.sightings().into_iter().map(|(shard, it)| (shard, it.report)))
-            .with_places(places)
+            .with_bypassed_doubts(bypassed)
     }
 
-    /// Those of the volumes that are [perhaps held](Reports::perhaps_held).
-    pub fn note_doubted_places(&self, places: Places) {
-        self.inner.lock().doubted_places = places.into();
+    pub fn change_bypassed_doubts(&self, change: impl FnOnce(&mut BTreeSet<VolumeId>)) {
+        change(&mut self.inner.lock().bypassed_doubts);
     }
 
     /// The highest volume id in any shard's latest report.

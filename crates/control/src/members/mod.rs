@@ -36,7 +36,7 @@ pub use peers::Peers;
 pub use registrar::Registrar;
 pub use roster::{Roster, SAVING_TIME};
 pub use switchboard::{Machine, Notice};
-pub use tally::{Places, Reports, Tally};
+pub use tally::{Reports, Tally};
 pub use targets::{Described, Targets};
 pub use versions::{Members, VersionError, Versions, name_some};
 pub use write_offs::{Wanted, WriteOffs};

@@ -10,11 +10,9 @@ use baton_proto::{ShardId, VolumeId};
 /// The latest report of each shard that is up, all taken at one instant.
 pub struct Reports {
     by_shard: BTreeMap<ShardId, Arc<Report>>,
-    places: Arc<Places>,
+    /// The volumes whose targets have lately shown that they do without a replica that is in doubt.
+    bypassed_doubts: BTreeSet<VolumeId>,
 }
-
-/// Where the replicas of some volumes are, by the catalog. A report says whom a shard misses, but not for which volume.
-pub type Places = BTreeMap<VolumeId, BTreeSet<ShardId>>;
 
 /// The volumes of some kind.
 pub struct Tally {
@@ -73,20 +71,11 @@ impl Tally {
 
 impl Reports {
     pub fn new(reports: impl IntoIterator<Item = (ShardId, Arc<Report>)>) -> Self {
-        Self { by_shard: reports.into_iter().collect(), places: Arc::default() }
+        Self { by_shard: reports.into_iter().collect(), bypassed_doubts: BTreeSet::new() }
     }
 
-    pub fn with_places(self, places: Arc<Places>) -> Self {
-        Self { places, ..self }
-    }
-
-    /// Those that have a target, and pass for held unless their places show otherwise.
-    pub fn perhaps_held(self) -> Vec<VolumeId> {
-        let this = self.with_places(Arc::default());
-        let held = this.held_in_doubt().listed;
-        let served =
-            this.by_shard.values().filter(|_| !held.is_empty()).flat_map(|it| &it.served.0);
-        served.map(|it| it.volume).filter(|it| held.contains(it)).collect()
+    pub fn with_bypassed_doubts(self, bypassed_doubts: BTreeSet<VolumeId>) -> Self {
+        Self { bypassed_doubts, ..self }
     }
 
     /// Of a kind that only a volume's target reports.
@@ -100,47 +89,31 @@ impl Reports {
         at_least(self.listed(of).collect(), self.by_shard.values().map(|it| of(it)))
     }
 
-    /// The volumes whose I/O waits for a rebooted replica. That replica speaks only of whom it can reach,
-    /// and the other two may well reach each other.
+    /// The volumes whose I/O waits for a rebooted replica.
     pub fn held_in_doubt(&self) -> Tally {
-        let mut doubters = BTreeMap::<_, Vec<_>>::new();
+        let mut held = BTreeSet::from_iter(self.listed(|it| &it.in_doubt));
+        held.retain(|it| !self.bypassed_doubts.contains(it));
+        held.extend(self.listed(|it| &it.in_doubt_for_good.0));
+        at_least(held, self.by_shard.values().map(|it| &it.in_doubt))
+    }
+
+    /// The volumes that have a target and a replica in doubt, each with the former's shard and the latter's.
+    pub fn doubted_with_targets(&self) -> BTreeMap<VolumeId, (ShardId, BTreeSet<ShardId>)> {
+        let mut doubters = BTreeMap::<_, BTreeSet<_>>::new();
         for (&shard, report) in &self.by_shard {
             report
                 .in_doubt
                 .first
                 .iter()
-                .for_each(|it| doubters.entry(*it).or_default().push(shard));
+                .for_each(|it| _ = doubters.entry(*it).or_default().insert(shard));
         }
-        let mut held = BTreeSet::from_iter(doubters.keys().copied());
+        let mut found = BTreeMap::new();
         for (&target, report) in self.by_shard.iter().filter(|_| !doubters.is_empty()) {
-            let degraded = BTreeSet::from_iter(&report.degraded.first);
             for Served { volume, .. } in &report.served.0 {
-                if let Some(&[doubter]) = doubters.get(volume).map(Vec::as_slice)
-                    && self.does_without(*volume, target, doubter, degraded.contains(volume))
-                {
-                    held.remove(volume);
-                }
+                found.extend(doubters.get(volume).map(|it| (*volume, (target, it.clone()))));
             }
         }
-        held.extend(self.listed(|it| &it.in_doubt_for_good.0));
-        at_least(held, self.by_shard.values().map(|it| &it.in_doubt))
-    }
-
-    /// Whether a target that is in touch with a majority has the third voter in it.
-    fn does_without(
-        &self,
-        volume: VolumeId,
-        target: ShardId,
-        doubter: ShardId,
-        is_degraded: bool,
-    ) -> bool {
-        let misses = |shard| self.by_shard[&target].missed.0.iter().any(|(it, _)| *it == shard);
-        let Report { missed, stuck_peers, .. } = &*self.by_shard[&doubter];
-        let may_be_third = |shard| self.places.get(&volume).is_none_or(|it| it.contains(&shard));
-        let both_miss_third =
-            is_degraded && missed.0.iter().any(|&(it, _)| may_be_third(it) && misses(it));
-        let reaches_third = !missed.0.is_empty() && !both_miss_third;
-        target != doubter && stuck_peers.0.is_empty() && (misses(doubter) || reaches_third)
+        found
     }
 
     /// `unheld` are the volumes with no replica left to speak of them.
@@ -214,24 +187,18 @@ mod tests {
         ShardId { node: NodeId(node), index: 0 }
     }
 
-    /// W944. Node 0 has the target, and node 2 has rebooted.
+    /// W944, W1546. Node 0 has the target, and node 2 has rebooted.
     #[test]
-    fn a_rebooted_replica_holds_up_its_volume_only_if_the_other_two_are_apart() {
-        let unavailable = |target_misses: &[u64], rebooted_misses: &[u64]| {
-            let missed = |nodes: &[u64]| Since(nodes.iter().map(|it| (shard(*it), 9)).collect());
-            let mut target = Report { missed: missed(target_misses), ..Report::default() };
-            let mut rebooted = Report { missed: missed(rebooted_misses), ..Report::default() };
-            target.add_served(served(VolumeId(1)));
-            target.degraded.add(VolumeId(1));
-            rebooted.in_doubt.add(VolumeId(1));
-            let reports = Reports::new([(shard(0), target.into()), (shard(2), rebooted.into())]);
-            let places = Places::from([(VolumeId(1), [0, 1, 2].map(shard).into())]);
-            reports.with_places(places.into()).service(BTreeSet::new()).unavailable.count()
-        };
-        let found = [unavailable(&[2], &[0]), unavailable(&[], &[1]), unavailable(&[1], &[1])];
-        assert_eq!(found, [0, 0, 1]);
-        // Both miss node 3 too, which has no replica.
-        assert_eq!([unavailable(&[3], &[1, 3]), unavailable(&[1, 3], &[1, 3])], [0, 1]);
+    fn a_rebooted_replica_holds_up_its_volume_unless_the_target_has_shown_otherwise() {
+        let (mut target, mut rebooted) = (Report::default(), Report::default());
+        target.add_served(served(VolumeId(1)));
+        target.missed = Since([(shard(2), 9)].into());
+        rebooted.in_doubt.add(VolumeId(1));
+        let reports = Reports::new([(shard(0), target.into()), (shard(2), rebooted.into())]);
+        assert_eq!(reports.doubted_with_targets()[&VolumeId(1)], (shard(0), [shard(2)].into()));
+        assert_eq!(reports.service(BTreeSet::new()).unavailable.count(), 1);
+        let reports = reports.with_bypassed_doubts([VolumeId(1)].into());
+        assert_eq!(reports.service(BTreeSet::new()).unavailable.count(), 0);
     }
 
     /// W85

@@ -13,6 +13,7 @@ use crate::catalog::rows::{RosterVersion, VolumeName};
 use crate::catalog::{Catalog, CatalogError};
 use crate::failure::{Failure, Result};
 use crate::members::{Fleet, Links, Machine, Sighting, Tally};
+use crate::nodes::bypassed_doubts::BypassedDoubts;
 use crate::part::part;
 use crate::problems::{LISTED_MAX, critical, list, named, or_else};
 use crate::snapshots::holds::Holds;
@@ -27,11 +28,18 @@ part! {
         links: Arc<Links>,
         fleet: Arc<Fleet>,
         holds: Arc<Holds>,
+        bypassed: Arc<BypassedDoubts>,
     }
 }
 
 impl Doubts {
+    /// Comes before volumes are shown as held or served.
+    pub async fn catch_up(&self) {
+        self.bypassed.catch_up().await;
+    }
+
     pub async fn get(&self) -> api::Doubts {
+        self.catch_up().await;
         let doubtful = self.doubtful_shards();
         api::Doubts {
             nodes: self.node_names(&doubtful),

@@ -1,6 +1,7 @@
 //! The calls about nodes.
 
 pub mod additions;
+pub mod bypassed_doubts;
 pub mod catch_up;
 pub mod domains;
 pub mod doubts;

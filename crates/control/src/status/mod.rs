@@ -76,7 +76,7 @@ impl Status {
     pub async fn get(&self) -> Result<api::Status> {
         self.node_views.await_admissions().await;
         self.hosts.await_dialling().await;
-        or_else(self.unheld.catch_up(), || ()).await;
+        tokio::join!(or_else(self.unheld.catch_up(), || ()), self.doubts.catch_up());
         let roster = self.fleet.roster();
         let reports = self.fleet.reports();
         let service = reports.service(self.unheld.list());

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::catalog::rows::{Placed, Unfinished, Volume, Work};
 use crate::catalog::{Catalog, Row};
 use crate::failure::Result;
-use crate::members::{Fleet, Places, Targets};
+use crate::members::{Fleet, Targets};
 use crate::part::part;
 use crate::upkeep::leftovers::Leftovers;
 
@@ -47,9 +47,6 @@ impl Unheld {
 
     /// Waits until the list allows for every shard that has come or gone.
     pub async fn catch_up(&self) {
-        if self.catalog.is_open() {
-            self.locate_doubted().await;
-        }
         let changed_at = Some(self.fleet.unsettled_at());
         if self.catalog.is_open() && *self.as_of.borrow() < changed_at {
             self.wake.notify_one();
@@ -63,7 +60,6 @@ impl Unheld {
             drop(timeout(INTERVAL, self.wake.notified()).await);
             if self.catalog.is_open() {
                 let began = Instant::now();
-                self.locate_doubted().await;
                 self.refresh(&mut lacking).await;
                 let mut unheld = self.confirm(&lacking).await;
                 unheld.extend(self.unplaced().await.unwrap_or_default());
@@ -71,25 +67,6 @@ impl Unheld {
                 self.as_of.send_replace(Some(began));
             }
         }
-    }
-
-    /// Tells the fleet where the volumes are of which the reports alone can't say whether they are served.
-    async fn locate_doubted(&self) {
-        let locate = async |id| {
-            let Volume { placement, mut leaving, .. } = self.catalog.volume(id).await.ok()??;
-            leaving.extend(placement.shards);
-            Some((id, leaving))
-        };
-        let (doubted, mut places) = (self.fleet.reports().perhaps_held(), Places::new());
-        for some in doubted.chunks(ASKED_MAX) {
-            places.extend(
-                join_all(Vec::from_iter(some.iter().copied().map(locate)))
-                    .await
-                    .into_iter()
-                    .flatten(),
-            );
-        }
-        self.fleet.note_doubted_places(places);
     }
 
     async fn refresh(&self, lacking: &mut HashMap<ShardId, Lacking>) {
