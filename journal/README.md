@@ -51,6 +51,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [A host's timers](host-timers.md): one estimator for each path, early pings, and paths that race.
 - [Whole-VM snapshots](whole-vm-snapshots.md): a marker in each disk's writes, and the logs as the judge.
 - [A destination proves that it has claimed the lead](locked-claims.md).
+- [Seal a destination's first stamps with the migration's lock](sealed-stamps.md).
 - [Withdrawn writes](withdrawn-writes.md).
 - [Parked writes](parked-writes.md).
 - [Remembering that nodes have been starved](remembering-starvation.md).

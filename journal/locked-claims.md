@@ -19,7 +19,7 @@ A VM's disks have separate logs, and the lead's decides between a switch and an 
 
 ## Decision
 
-The secret, in version 20. The lead's log keeps the first key that it gets, so two controllers and a rebuilt catalog agree on it with no row. A VM with one disk has no lock.
+The secret, in version 20. The lead's log keeps the first key that it gets, so two controllers and a rebuilt catalog agree on it with no row. A VM with one disk is locked only for the sake of [its seals](sealed-stamps.md).
 
 ## What went wrong
 

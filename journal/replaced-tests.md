@@ -1753,6 +1753,7 @@ Each was seen to pass. None was tried against a planted bug, and nobody else has
 | The case `dead_writer_resent_late` | All three tries with a lost connection could pass on EIO, with no read. | A write that gets EIO is made again and must succeed, so a read judges every try. The one run met no EIO. |
 | `the_authoritys_key_alone_plants_no_successor_in_a_member` | It called `Credentials::renew` with no sender, and a sound controller's successor looks just the same there. It was expected to fail. | `a_revoked_controller_at_a_controllers_address_plants_no_authority` sends the same successor to a real host and node, from a controller's address. |
 | `a_drain_ends_after_harm_in_a_seed_beyond_the_sweep`, and the wide model's wait for drains | The model repaired nothing, though a drain must wait for repair (H286). | It first demands, with no repair, that all that is undamaged has moved. Then it repairs, and demands the drain's end. |
+| `an_abort_leaves_the_source_its_disks…`, in their set-up | They waited until the hostile claim was answered as committed. With no lock it is now refused unlogged. | They wait for either answer. What they demand afterwards is the same. |
 
 ### Still weaker
 

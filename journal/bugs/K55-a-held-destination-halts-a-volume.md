@@ -20,4 +20,4 @@ A destination that may claim is still believed: to refuse it would cost it only 
 
 ## Cost
 
-Disks may go back in time, unnoticed by any witness, to a moment within a held migration. The destination's word then no longer halts the target, so an abort could succeed, and lose that host's writes with no alarm. The source's word still halts it, since the source has seen its `Yield`. Disks that go back to before the offer always had this gap.
+Disks may go back in time, unnoticed by any witness, to a moment within a held migration. The destination's word then no longer halts the target, so an abort could succeed, and lose that host's writes with no alarm. The source's word still halts it, since the source has seen its `Yield`. Disks that go back to before the offer always had this gap. From version 22 the destination [has proof](../sealed-stamps.md), which halts the target again.

@@ -66,6 +66,8 @@ pub enum Op {
     GrowthByClone { snapshot: SnapshotId },
     /// What a clone would share with others, in an [`Answer::Base`]. Controllers only.
     Base { snapshot: SnapshotId },
+    /// The request's `seen` has been [sealed](Answer::Sealed) with this. It has no answer.
+    Prove(Seal),
 }
 
 impl Op {
@@ -134,7 +136,17 @@ pub enum Answer {
     /// Unasked, to this offer's destination: ask about the hold again.
     Lifted(Generation),
     Base(Box<crate::Base>),
+    /// Unasked, to this offer's destination: proof that it is acknowledged this index in the reply's epoch.
+    Sealed {
+        offer: Generation,
+        index: Index,
+        seal: Seal,
+    },
 }
+
+/// Authenticates an entry's stamp, with a key that a host lacks for as long as it is only offered the VM.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {

@@ -59,9 +59,11 @@ fn of_request(request: &Request) -> Urgency {
 
 fn of_reply(reply: &Reply) -> Urgency {
     match reply.answer {
-        Answer::Committed { .. } | Answer::Hold(_) | Answer::Awaited(_) | Answer::Lifted(_) => {
-            Urgency::Prompt
-        }
+        Answer::Committed { .. }
+        | Answer::Hold(_)
+        | Answer::Awaited(_)
+        | Answer::Lifted(_)
+        | Answer::Sealed { .. } => Urgency::Prompt,
         _ => Urgency::Data,
     }
 }

@@ -92,6 +92,8 @@ impl Version {
     pub const UNSAVED_DETACHES: Self = Self(22);
     /// A host also tells of superseded attachments, and of guests that may have arrived paused.
     pub const PREFIXED_GUESTS: Self = Self(22);
+    /// A migration's destination is given proof of what it was acknowledged, and is believed only with that.
+    pub const SEALED_STAMPS: Self = Self(22);
 }
 
 thread_local! {

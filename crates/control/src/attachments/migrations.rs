@@ -455,14 +455,13 @@ impl UnderWay<'_> {
         Ok(self.transaction.commit().await?)
     }
 
+    /// A lone disk is locked too, since the key also seals what its destination is acknowledged.
     async fn lock_claims(&self) -> Result<()> {
         let (handoff, others) = (self.handoff(), &self.volumes[1..]);
-        if !others.is_empty() {
-            let lock = handoff.lock_lead(ClaimKey(rand::random()));
-            let outcome = self.targets.commit(&self.volumes[0], lock).await?;
-            if let Some(lock) = handoff.lock_others(outcome) {
-                self.targets.commit_on_each(others, lock).await?;
-            }
+        let lock = handoff.lock_lead(ClaimKey(rand::random()));
+        let outcome = self.targets.commit(&self.volumes[0], lock).await?;
+        if let Some(lock) = handoff.lock_others(outcome) {
+            self.targets.commit_on_each(others, lock).await?;
         }
         Ok(())
     }

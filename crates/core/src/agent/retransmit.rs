@@ -17,7 +17,7 @@ use baton_proto::limits::HICCUP;
 use baton_proto::{
     Answer, Epoch, Message, Op, Outcome, ROUND_BITS, Record, Refusal, Reply, Request,
 };
-use baton_proto::{ShardId, Stamp, Time};
+use baton_proto::{Seal, ShardId, Stamp, Time, UNASKED};
 use rand::RngExt;
 
 use super::Context;
@@ -68,6 +68,8 @@ pub struct RetransmitQueue<T> {
     next_number: u64,
     /// The latest entry acknowledged to us.
     seen: Stamp,
+    /// The latest that was sealed too. Only a migration's destination gets any.
+    proof: Option<Box<(Stamp, Seal)>>,
     round: u8,
     leg: Option<Leg>,
     /// The first number that this round has yet to send, and the first that no round has sent.
@@ -100,6 +102,7 @@ impl<T> RetransmitQueue<T> {
             backlogged_since: cx.now,
             next_number: first,
             seen: Stamp::default(),
+            proof: None,
             round: 0,
             leg: None,
             unsent: first,
@@ -226,6 +229,21 @@ impl<T> RetransmitQueue<T> {
         self.seen = self.seen.max(Stamp { epoch, index: 0 });
     }
 
+    pub fn keep_proof(&mut self, stamp: Stamp, seal: Seal) {
+        if self.proof.as_ref().is_none_or(|it| it.0 < stamp) {
+            self.proof = Some(Box::new((stamp, seal)));
+        }
+    }
+
+    /// A target that turns us away may have gone back to a time when the volume was only offered to us.
+    fn prove(&self, cx: &mut Context, leg: Leg) {
+        if let Some(&(seen, seal)) = self.proof.as_deref() {
+            let (volume, relay, op) = (self.route.volume, leg.relay.is_some(), Op::Prove(seal));
+            let request = Request { tag: UNASKED, volume, seen, relay, backlog_ms: 0, op };
+            cx.paths.send(leg.shard, Message::Request(request));
+        }
+    }
+
     /// The flight that this reply ends, if it ends one.
     pub fn settle(&mut self, cx: &mut Context, from: ShardId, reply: &Reply) -> Option<Flight<T>> {
         let now = cx.now;
@@ -234,7 +252,10 @@ impl<T> RetransmitQueue<T> {
             self.seen = self.seen.max(Stamp { epoch: reply.epoch, index });
         }
         if !is_final(&self.flights[position].op, &reply.answer) {
-            if reply.tag as u8 == self.round && self.leg.is_some() {
+            if let Some(leg) = self.leg.filter(|_| reply.tag as u8 == self.round) {
+                if reply.target.is_none() {
+                    self.prove(cx, leg);
+                }
                 self.doubt();
             }
             return None;

@@ -181,6 +181,7 @@ impl Replica {
                 }
                 cx.send_peer(target.shard, PeerMessage::Relay { origin: caller.party, request });
             }
+            _ if matches!(request.op, baton_proto::Op::Prove(_)) => {}
             target => {
                 self.group.route(cx, caller, target.map(|target| target.shard));
                 self.settle(cx);

@@ -71,7 +71,7 @@ impl Script {
         }
         let handoff = Handoff { to, is_held: matches!((plan, home), (Plan::Held(_), Some(_))) };
         let disks = Vec::from_iter(volumes.iter().filter_map(|&it| Some((it, home?.generation))));
-        if disks.len() > 1 && matches!(plan, Plan::Migrate { .. } | Plan::Held(_)) {
+        if !disks.is_empty() && matches!(plan, Plan::Migrate { .. } | Plan::Held(_)) {
             let lock = handoff.lock_lead(baton_proto::ClaimKey(to.generation.0));
             if let Some(lock) = handoff.lock_others(self.commit(&volumes[..1], lock).await[0]) {
                 self.commit(&volumes[1..], lock).await;

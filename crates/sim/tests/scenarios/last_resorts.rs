@@ -76,6 +76,48 @@ fn a_host_that_has_lost_a_volume_or_never_had_it_cannot_stop_it_by_lying() {
     });
 }
 
+/// K996. No node that is up remembers the claim, and the log that is left has only the offer.
+#[test]
+fn a_destination_whose_claim_is_forgotten_stops_the_target_with_its_proof() {
+    tell_in(&Shape { vms: vec![vec![[0, 1, 2]]], ..shape() }, |world| {
+        let source = owner(world);
+        world.inflict(Fault::Kill(2), ms(2000));
+        world.run_for(ms(500))?;
+        world.begin(0, DESTINATION, Plan::Migrate { finish_after: ms(1000), abort_after: None });
+        let offer = |world: &World| world.state(LEAD).expect("it runs").ownership.offered.clone();
+        while offer(world).is_none_or(|it| it.session.is_none()) {
+            assert_eq!(owner(world), source);
+            world.run_for(Duration::from_micros(20))?;
+        }
+        world.inflict(Fault::Kill(CONTROLLER), ms(1500));
+        let backup = world.back_up(1).expect("it has reported");
+        world.run_for(ms(1000))?;
+        assert_ne!(owner(world), source);
+        world.set_load(Load::IDLE);
+        world.run_for(ms(400))?;
+        // The source has seen its fence, and would be believed without proof.
+        world.inflict(Fault::Kill(SOURCE), FOREVER);
+        world.inflict(Fault::PowerOff(TARGET), ms(11_000));
+        let given_at = world.now() + ms(5000);
+        world.restore_unnoticed(&backup, ms(100));
+        wait_in_doubt(world)?;
+        world.run_for(given_at - world.now())?;
+        world.trust_disks();
+        world.inflict(Fault::Lag { from: 2, to: 1, by: ms(10) }, ms(1500));
+
+        let answered = world.answered();
+        world.set_load(Load::STEADY);
+        // Once it has passed on the operator's word. It would repeat its records, and so fork the log.
+        world.run_for(ms(5))?;
+        world.inflict(Fault::Kill(CONTROLLER), ms(10_000));
+        world.run_for(ms(5895))?;
+        assert_eq!((halts(world), world.answered()), (1, answered));
+        world.set_load(Load::IDLE);
+        world.run_for(ms(100))?;
+        drain(world, STALL_MAX)
+    });
+}
+
 /// K55.
 #[test]
 fn a_destination_that_is_held_cannot_stop_the_sources_disks_by_lying() {

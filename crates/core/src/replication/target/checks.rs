@@ -1,7 +1,7 @@
 //! What a target makes sure of before it takes a request.
 
 use baton_proto::limits::{IO_BLOCKS_MAX, RANGE_BLOCKS_MAX};
-use baton_proto::{Op, Party, Record, Refusal, Request};
+use baton_proto::{Grant, Op, Party, Record, Refusal, Request, State};
 
 use crate::context::Context;
 use crate::replication::group::Group;
@@ -9,7 +9,7 @@ use crate::replication::group::Group;
 /// What can be refused without a look at the volume.
 pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
     let (grant, is_well_formed) = match op {
-        Op::Locate | Op::Inquire => return Ok(()),
+        Op::Locate | Op::Inquire | Op::Prove(_) => return Ok(()),
         Op::Commit(
             Record::Noop
             | Record::ZeroSectors { .. }
@@ -42,6 +42,15 @@ pub fn check(sender: Party, op: &Op) -> Result<(), Refusal> {
         _ => return Err(Refusal::Denied),
     }
     if is_well_formed { Ok(()) } else { Err(Refusal::Invalid) }
+}
+
+/// Whether the grant is offered a VM's later disk with no lock, as in a migration that began before version 20.
+/// Nothing here can show that the lead has been claimed, so only a controller, which looks there, may claim this.
+pub fn awaits_controller(state: &State, grant: Grant) -> bool {
+    let (ownership, label) = (&state.ownership, state.labels.grant(grant.generation));
+    ownership.offered.as_ref().is_some_and(|it| it.grant == grant)
+        && ownership.lock_on(grant.generation).is_none()
+        && label.is_some_and(|it| it.migration.is_some() && it.position > 0)
 }
 
 /// Whether the log has the latest entry that the sender was acknowledged, as far as we can tell.

@@ -15,6 +15,7 @@ mod need;
 mod overwrites;
 mod pending;
 mod queries;
+mod seals;
 mod shortage;
 mod stuck;
 mod transfer;
@@ -115,12 +116,11 @@ impl Target {
         self.turn_away_all(cx, group, successor);
     }
 
-    /// Whether a host has been acknowledged an entry that this log lacks. It can't prove that, so
-    /// only one that could overwrite the whole volume anyway is believed.
+    /// Whether a host has been acknowledged an entry that this log lacks.
     pub fn lacks(&self, cx: &Context, group: &Group, caller: Caller, request: &Request) -> bool {
         request.seen.epoch <= self.epoch
             && !has_seen(cx, group, request)
-            && matches!(caller.party, Party::Host(host) if group.state(cx).ownership.is_open_to(host))
+            && matches!(caller.party, Party::Host(host) if seals::is_believed(cx, group, host, request))
     }
 
     pub fn handle_request(
@@ -133,7 +133,7 @@ impl Target {
         let is_read = matches!(request.op, Op::Read { .. });
         let trusts_itself = is_read && Bug::DeposedRead.is_planted();
         let may_serve = self.working && has_seen(cx, group, &request);
-        if !may_serve && !trusts_itself {
+        if !may_serve && !trusts_itself && !matches!(request.op, Op::Prove(_)) {
             return group.route(cx, caller, None);
         }
         if let Err(refusal) = check(caller.party, &request.op) {
@@ -152,6 +152,13 @@ impl Target {
                 && grant.generation > group.state(cx).ownership.highest =>
             {
                 group.route(cx, caller, None);
+            }
+            // The agent repeats a claim after this answer.
+            Op::Commit(Record::Claim(grant) | Record::ClaimWithKey(grant, _))
+                if matches!(caller.party, Party::Host(_))
+                    && checks::awaits_controller(group.state(cx), grant) =>
+            {
+                group.answer(cx, caller, Answer::Refused(Refusal::Invalid));
             }
             Op::Commit(record) if self.is_from_stranger(cx, group, caller, &record) => {
                 let ownership = &group.state(cx).ownership;
@@ -204,6 +211,7 @@ impl Target {
                 self.ask(cx, group, caller, Question::HeldAlone { snapshot, from });
             }
             Op::Locate => group.route_here(cx, caller),
+            Op::Prove(_) => {}
             Op::Inquire
                 if self.pending.holds(caller) || has_copy(self.queries.callers(), caller) => {}
             Op::Inquire => group.route_here(cx, caller),

@@ -138,6 +138,7 @@ impl Target {
             _ => self.reshaping.due = true,
         }
         if let Some(caller) = self.pending.take_sender(index) {
+            super::seals::hand_out(cx, group, caller);
             group.answer(cx, caller, Answer::Committed { index, outcome });
         }
         if matches!(outcome, Outcome::Early | Outcome::OutOfRange)
