@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. A fix is known, and has not been tried.
+Open. The proposed fix was tried in the simulator's model. It does not end the bug, and it would block an ordinary repair.
 
 ## How it showed
 
@@ -15,12 +15,23 @@ n1 and n2 confirm a revocation that the second catalog never gets.
 
 n1 has forgotten its promise to the new era. The first controller, n1 and n2 are as they would be had n3 died and n1 merely rebooted.
 
-## The fix to try
+## What was tried
 
-Confirm a change only once `plan::roster::is_proven` also holds of the nodes that have saved it, so that a rebooted node makes no bare majority.
-A dead node could then not be revoked after a power cut, and no member could join. So the fix needs an operator's word too, as a rebuild has.
+A change counted as confirmed only once `plan::roster::is_proven` also held of the nodes that had saved it, so that a rebooted node made no bare majority. Each row is 50,000 seeds of `Faults::All`.
 
-It was left out of 0.3.0 for that reason. The check alone would block the repair of an ordinary fault, a power cut that kills one node of three. The word is a new option of revocations and joins, with a way into the roster's confirmation.
+| `is_proven` is demanded of | Seeds that lose a change |
+| --- | --- |
+| Nothing, as today | 11 |
+| The roster's nodes | 6 |
+| Those, and the nodes of before, unless most of them are expelled | 3: seeds 6270, 8340 and 10515 |
+| Those, and all the nodes of before | 4 |
+
+In each that is left, the old catalog confirms a join first, and a rebuild that expels a node is confirmed afterwards without it. Those were not traced further.
+
+Nothing was built into the product, for two more reasons.
+
+- The old controller can't tell this from a cluster of three in which one node has died and another has rebooted. Any rule that stops it also stops the revocation or the replacement of that dead node, until an operator gives a word. That is an ordinary fault, whose repair needs no word today.
+- A controller that has once been proven makes each returning node sure at once. It would have to be proven anew at each return. A rebuild that expels the dead node would then need `--accept-data-loss` in that same ordinary fault.
 
 ## Tests
 
