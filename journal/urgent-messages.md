@@ -74,5 +74,6 @@ It is not in yet. It failed a scenario in `bad_reads.rs` that passes without it,
 ## What went wrong
 
 - We took it for granted that acknowledgements should pass. But their wait was what held back the targets behind a full link. Without it their hosts, with four connections, took the link from the one that brought appends.
+- With so little in the socket, TCP's round trip no longer showed a narrow outgoing link ([T1503](bugs/T1503-a-narrow-node-keeps-its-targets.md)).
 - The first limit came from TCP's pacing rate. That says what the path could carry, and not what a slow reader takes, so it was replaced by the bytes delivered.
 - A TCP sample told credit how long the sender's own queue was (29c78afe). Refusing turns by that gave 7.0 and 7.3 s against 6.8 without, so it was removed.

@@ -301,6 +301,7 @@ impl<S: Store + ?Sized> Context<S> {
                 ..FarEnd::new(peer.health(), peer.round_trip(), bare)
             })
         });
+        self.peers.note_outflows(|shard| self.scheduler.outflow(shard));
     }
 
     pub fn poll_health(&mut self) {

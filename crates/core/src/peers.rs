@@ -19,7 +19,7 @@ use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP, REDIAL_TIME, SILENCE};
 use baton_proto::peer::{Body, Echo, Health, Heartbeat, Space};
 use baton_proto::{BootId, DiskId, Member, NodeId, ShardId, Time};
 
-use crate::flow::Pauses;
+use crate::flow::{Outflow, Pauses};
 use crate::health::{
     CpuMonitor, LinkMonitor, Monitor, PeerSample, SLACK_MAX, StrainMeter, Stutter,
 };
@@ -458,6 +458,11 @@ impl Peers {
             peer.note_resends(now, sample.segments);
             peer.link.handle_tcp_sample(sample);
         }
+    }
+
+    /// Called at each heartbeat.
+    pub fn note_outflows(&mut self, of: impl Fn(ShardId) -> Option<Outflow>) {
+        self.peers.iter_mut().for_each(|(&shard, peer)| peer.link.handle_outflow(of(shard)));
     }
 
     /// What we have sent to it since this was last asked.

@@ -80,6 +80,14 @@ impl FarEnd {
     }
 }
 
+/// How a sender's own writes fare on a path.
+#[derive(Clone, Copy, Debug)]
+pub struct Outflow {
+    /// What they keep meeting, on the link or at the far drive.
+    pub queue: Duration,
+    pub bytes_per_s: usize,
+}
+
 /// The round trips of about a second, and the greatest patience that was refused meanwhile.
 #[derive(Debug)]
 struct Spell {
@@ -258,6 +266,13 @@ impl Credit {
     /// The queue that requests keep meeting. It is zero if none, or only a hiccup, has been seen lately.
     pub fn standing_queue(&self, now: Time) -> Duration {
         if self.backoff.strikes(now) > 1 { self.backoff.queue } else { Duration::ZERO }
+    }
+
+    /// `None` unless something has been acknowledged lately.
+    pub fn outflow(&self, now: Time) -> Option<Outflow> {
+        let (queue, bytes_per_s) = (self.standing_queue(now), self.estimate.bytes_in(LASTING));
+        let is_in_use = self.base.is_some() && now - self.estimate.sampled_at() < STUCK_AFTER;
+        is_in_use.then_some(Outflow { queue, bytes_per_s })
     }
 
     /// Whether a round trip of this length has stood in a queue for longer than `patience`.

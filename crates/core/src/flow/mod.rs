@@ -28,7 +28,7 @@ mod share;
 
 pub use self::backlogs::Backlogs;
 pub use self::budget::{Account, Budget, Memory};
-pub use self::credit::{Credit, FarEnd, PATIENCE_MAX, QUEUED};
+pub use self::credit::{Credit, FarEnd, Outflow, PATIENCE_MAX, QUEUED};
 pub use self::deferred_copies::{DeferredCopies, Hedge};
 pub use self::estimate::Estimate;
 pub use self::limit::RateLimit;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_proto::{Time, VolumeId};
 
-use super::credit::{Credit, FarEnd, PATIENCE_MAX};
+use super::credit::{Credit, FarEnd, Outflow, PATIENCE_MAX};
 use super::deferred_copies::Promptness;
 use super::queue::{Claim, Class, Demand, Place, Queue, Ticket};
 use crate::tuning::STALL_MAX;
@@ -98,6 +98,10 @@ impl Path {
 
     pub fn standing_queue(&self, now: Time) -> Duration {
         self.pipe.credit.standing_queue(now)
+    }
+
+    pub fn outflow(&self, now: Time) -> Option<Outflow> {
+        self.pipe.credit.outflow(now)
     }
 
     /// Whether a volume may send only a little in its turn. At an overloaded shard it competes with

@@ -8,7 +8,7 @@ use baton_proto::{Extent, Index, Position, ShardId, Time, VolumeId};
 use rustc_hash::FxHashMap;
 
 use super::budget::Memory;
-use super::credit::{FarEnd, PATIENCE_MIN, QUEUED};
+use super::credit::{FarEnd, Outflow, PATIENCE_MIN, QUEUED};
 use super::path::Path;
 use super::pauses::Pauses;
 use super::queue::{Demand, LARGE_BYTES, Place, Ticket};
@@ -182,6 +182,11 @@ impl Scheduler {
     /// The queue that writes keep meeting on their way to this peer's drive, if they do.
     pub fn standing_queue(&self, shard: ShardId) -> Duration {
         self.ids.get(&shard).map_or(Duration::ZERO, |&id| self.path(id).standing_queue(self.now))
+    }
+
+    /// `None` unless this peer has lately been sent any data.
+    pub fn outflow(&self, shard: ShardId) -> Option<Outflow> {
+        self.path(*self.ids.get(&shard)?).outflow(self.now)
     }
 
     /// As of the last heartbeat.

@@ -9,6 +9,10 @@ use crate::tuning::LASTING;
 /// would seem sick, and so would the next one that its readers were moved to.
 const BATCH_BYTES: f64 = (2 << 20) as f64;
 
+pub fn batch_time(bytes_per_s: f64) -> Duration {
+    Duration::from_secs_f64(BATCH_BYTES / bytes_per_s.max(1.0))
+}
+
 #[derive(Default)]
 pub struct DriveMonitor {
     last: DriveSample,
@@ -35,7 +39,7 @@ impl DriveMonitor {
             // One slow read, with no other after it, must not be enough to condemn.
             self.read = Duration::ZERO;
         }
-        let batch_time = Duration::from_secs_f64(BATCH_BYTES / self.bytes_per_s.max(1.0));
+        let batch_time = batch_time(self.bytes_per_s);
         (sample.flush.min(batch_time), self.read.max(sample.oldest_read).min(batch_time))
     }
 }

@@ -6,7 +6,9 @@ use baton_proto::health::{Segments, TcpSample};
 use baton_proto::limits::{HEARTBEAT_INTERVAL, HICCUP};
 
 use super::PeerSample;
+use super::drive::batch_time;
 use super::judge::is_far_slower;
+use crate::flow::{Outflow, PATIENCE_MAX};
 use crate::tuning::{ANSWER_TIME, LASTING, RECENT, STUCK_AFTER};
 
 /// What a lost segment costs when no other follows it: Linux's least retransmission timeout.
@@ -19,6 +21,8 @@ pub struct LinkMonitor {
     tcp_round_trip: Option<Duration>,
     /// What the peer's writes keep meeting on their way to our drive.
     queue: Duration,
+    /// The same of our writes, if there have been any lately.
+    outflow: Option<Outflow>,
     /// Ours, since the peer was last told.
     untold: Segments,
     /// Both directions together.
@@ -55,6 +59,10 @@ impl LinkMonitor {
         if !queue.is_zero() {
             self.handle_data();
         }
+    }
+
+    pub fn handle_outflow(&mut self, outflow: Option<Outflow>) {
+        self.outflow = outflow;
     }
 
     pub fn handle_latency(&mut self, latency: Duration, best_links: Duration) {
@@ -101,6 +109,10 @@ impl LinkMonitor {
             + self.round_trip().mul_f32(1.0 - kept_for(STUCK_AFTER));
     }
 
+    fn stall(&self) -> Duration {
+        self.recent.stall().max(self.lasting.stall())
+    }
+
     /// A heartbeat also waits behind our own data, and TCP for delayed acknowledgements. The first
     /// happens only on a busy link and the second only on a quiet one, so the lesser is the path's.
     pub fn round_trip(&self) -> Duration {
@@ -136,8 +148,7 @@ pub fn telling<'a>(peers: &[PeerSample<'a>], best: Duration) -> Vec<&'a LinkMoni
 /// link is the fault of one end or the other, and only at the faulty end are all links bad. So much
 /// of a peer's queue is `explained` by this shard's drive and CPU, and not by its link.
 pub fn own_share(mut links: Vec<&LinkMonitor>, explained: Duration) -> (Duration, Duration) {
-    let stall = |link: &LinkMonitor| link.recent.stall().max(link.lasting.stall());
-    let queue = |link: &LinkMonitor| link.queue.saturating_sub(explained + stall(link));
+    let queue = |link: &LinkMonitor| link.queue.saturating_sub(explained + link.stall());
     let lasting =
         |link: &LinkMonitor| link.lasting_round_trip.max(queue(link)) + link.lasting.cost();
     links.sort_unstable_by_key(|link| lasting(link));
@@ -146,10 +157,35 @@ pub fn own_share(mut links: Vec<&LinkMonitor>, explained: Duration) -> (Duration
     (best().map(|link| link.round_trip().max(queue(link))).min().unwrap_or_default(), loss.cost())
 }
 
+/// What this shard's own writes wait for its outgoing link, if they keep meeting a queue on their way to
+/// two nodes or more, and even on the best third of their paths. Credit puts [`PATIENCE_MAX`] of that on any
+/// link that is full, however briefly, and losses add more. Only the rest counts.
+///
+/// TCP may pace its packets so well that its round trip shows no queue at all. Heartbeats show some, and wait
+/// for no drive, so they tell a full link from slow followers. As with a drive, a link is only as late as the
+/// time in which it moves a batch.
+pub fn outgoing_queue(peers: &[PeerSample]) -> Duration {
+    let used = peers.iter().filter_map(|peer| Some((peer, peer.link.outflow?)));
+    let nodes = used.clone().map(|(peer, _)| peer.node);
+    if nodes.clone().min() == nodes.max() {
+        return Duration::ZERO;
+    }
+    let beyond = |(peer, it): (&PeerSample, Outflow)| {
+        it.queue.saturating_sub(PATIENCE_MAX + peer.link.stall())
+    };
+    let queue = best_third(used.clone().map(beyond).collect());
+    let on_the_link = used.clone().map(|(it, _)| it.link.round_trip.saturating_sub(it.latency));
+    let batch = batch_time(used.map(|(_, it)| it.bytes_per_s as f64).sum());
+    queue.min(on_the_link.max()).unwrap_or_default().min(batch)
+}
+
 /// The heartbeats' round trip, with all the queues that they met, within which the best third of these
 /// links stay. Slower ones may be the peers' fault.
 pub fn queued_round_trip(links: &[&LinkMonitor]) -> Option<Duration> {
-    let mut times: Vec<_> = links.iter().map(|link| link.round_trip).collect();
+    best_third(links.iter().map(|link| link.round_trip).collect())
+}
+
+fn best_third(mut times: Vec<Duration>) -> Option<Duration> {
     let rank = times.len().checked_sub(1)? / 3;
     Some(*times.select_nth_unstable(rank).1)
 }

@@ -5,7 +5,7 @@
 //! several times its peers'. Trouble that everyone has, at once or by turns, therefore condemns nobody.
 //!
 //! ```text
-//!  link   round trips and retransmissions ──┐
+//!  link   round trips, queues and losses ───┐
 //!  drive  flushes and reads ────────────────┼─▶ latency ─▶ judge ─▶ verdict ─▶ heartbeats
 //!         how late the heartbeat's timer is ┘                ▲
 //!                                      the peers' latencies, from their heartbeats
@@ -180,6 +180,7 @@ impl Monitor {
         let telling = link::telling(peers, self.best_links.0);
         let queued_round_trip = link::queued_round_trip(&telling);
         let (round_trip, loss) = link::own_share(telling, explained);
+        let round_trip = round_trip.max(link::outgoing_queue(peers));
         let latency = Latency { round_trip, loss, cpu: lateness, flush, read };
         if let Some(queued) = queued_round_trip {
             let delay = Latency { round_trip: round_trip.max(queued), ..latency };

@@ -2,6 +2,7 @@ use baton_proto::health::{Segments, TcpSample};
 use baton_proto::limits::HEARTBEAT_INTERVAL;
 
 use super::*;
+use crate::flow::Outflow;
 use crate::tuning::{LASTING, RECENT};
 
 const fn ms(millis: u64) -> Duration {
@@ -14,6 +15,8 @@ struct Conditions {
     round_trips: [Duration; 2],
     /// The part of each round trip that is spent behind the shard's own data.
     own_queue: Duration,
+    /// The queue that its own writes meet, and their rate.
+    outflows: [(Duration, usize); 2],
     lost_percent: [u32; 2],
     lateness: Duration,
     flush: Duration,
@@ -40,6 +43,8 @@ impl Rig {
                 let segments = Segments { sent: 100, retransmitted: it.lost_percent[peer] };
                 link.handle_tcp_sample(TcpSample { round_trip: it.round_trips[peer], segments });
                 link.handle_round_trip(it.round_trips[peer] + it.own_queue);
+                let (queue, bytes_per_s) = it.outflows[peer];
+                link.handle_outflow(Some(Outflow { queue, bytes_per_s }));
                 link.tick();
             }
             self.drive.flush = it.flush;
@@ -110,6 +115,24 @@ fn a_shard_is_not_blamed_for_a_peers_trouble_or_everyones_or_its_own_load() {
     ];
     for (case, conditions) in blameless.into_iter().enumerate() {
         assert_eq!(Rig::default().run(ms(10_000), conditions), Verdict::Healthy, "case {case}");
+    }
+}
+
+/// T1503.
+#[test]
+fn a_queue_of_its_own_writes_condemns_a_shard_only_if_its_link_is_why() {
+    let narrow = Conditions { own_queue: ms(80), outflows: [(ms(900), 2 << 20); 2], ..calm() };
+    let verdict = |conditions| Rig::default().run(ms(2000), conditions);
+    assert!(matches!(verdict(narrow), Verdict::Sick(it) if it.symptom == Symptom::RoundTrip));
+    let blameless = [
+        ("one peer keeps up", Conditions { outflows: [narrow.outflows[0], (ms(0), 0)], ..narrow }),
+        ("their drives are slow", Conditions { own_queue: ms(0), ..narrow }),
+        ("they are late themselves", Conditions { peers: [ms(70); 2], ..narrow }),
+        ("it is only just full", Conditions { outflows: [(ms(150), 2 << 20); 2], ..narrow }),
+        ("the link is fast", Conditions { outflows: [(ms(900), 1 << 30); 2], ..narrow }),
+    ];
+    for (why, conditions) in blameless {
+        assert_eq!(verdict(conditions), Verdict::Healthy, "{why}");
     }
 }
 

@@ -166,6 +166,25 @@ fn a_target_that_could_do_without_its_full_link_leaves_it_once_to_those_that_can
     );
 }
 
+/// T1503. Only what it sends is held up, and TCP's round trip shows nothing of that.
+#[test]
+fn targets_leave_a_node_whose_outgoing_link_is_narrow() -> Verdict {
+    let vms = (0..12).map(|vm| vec![[0, 1, 2].map(|node| (vm + node) % 3)]).collect();
+    let shape = Shape { nodes: 3, vms, ..shape() };
+    let mut world = World::with_store(Dice::new(1), &shape, &Config::default(), Trace::default())?;
+    world.wait_until_attached()?;
+    for step in 0..100 {
+        if step == 20 {
+            world.inflict(Fault::Uplink { from: NARROW, bytes_per_s: 4_000_000 }, FOREVER);
+        }
+        world.volumes().into_iter().for_each(|volume| world.offer(Verb::Write, volume, 0..512));
+        world.run_for(ms(100))?;
+    }
+    assert_eq!(changes(&world), [1, 0, 0].repeat(4));
+    assert_stall(&mut world, ms(3000));
+    Ok(())
+}
+
 /// So little is written that the target can keep all of it in memory for the follower.
 #[test]
 fn a_follower_that_is_seconds_behind_is_reported_until_it_has_caught_up() {
