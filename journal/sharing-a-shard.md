@@ -79,4 +79,4 @@ The cost in CPU was not measured. A read, or a write that waits, makes two more 
 - **The goal is missed on a short log,** at 5.6 times in the simulator. We did not trace the rest. A write waits for room at its target and again at a follower.
 - **A deep queue of large writes still starves** beside shallow ones ([T1210](bugs/T1210-a-deep-queue-of-large-writes-starves.md)). The shard would have to be told how deep each VM's queue is.
 - A change of owner still waits behind its own host's unread requests, and behind its own volume's writes at a follower.
-- Relayed requests beyond a volume's share are still dropped.
+- Relayed writes beyond a volume's share were dropped one by one, which wasted half of the drives' work ([T1500](bugs/T1500-relayed-writes-collapse.md)).

@@ -1,8 +1,8 @@
-# T1320: a bulk writer waits for over 10 s in the case of relayed requests
+# T1320: a needless detour doubles a busy host's wait
 
 ## Status
 
-Open, and not traced.
+Open. The cause is known, and there was no time to try a fix.
 
 ## Who found it
 
@@ -14,8 +14,14 @@ The relayed host's reads took 0.1 s, as they should. But two writes from a direc
 
 ## Cause
 
-Unknown. It may be [T1210](T1210-a-deep-queue-of-large-writes-starves.md), or the accounts that [each host now has](../sharing-a-shard.md).
+In a later run one direct host waited for 9.6 s, and the others for 4.5. Only that one had resent anything: about its whole queue through a follower, and then once more directly.
 
-## Test
+A host that the target leaves unread hears only its pongs and a few answers. If those are late, it takes a detour. When it next hears the target, it returns, and sends all that is unanswered again.
+The first copies are still in its socket, so the next writes wait behind the queue twice.
 
-The case [`relayed_requests_starve`](../../crates/baton/tests/cases/relayed_requests_starve.py) shows it now and then, and has no mark.
+Since the fix of [T1500](T1500-relayed-writes-collapse.md), three hosts in two runs took such detours, and none waited longer than the others. But the simulator still shows it, with 10.3 s where the queue needs 4.7.
+A cure would be to send nothing again on returning to a connection that has lasted, if it already had those requests.
+
+## Tests
+
+`a_needless_detour_does_not_double_that`, in the scenarios of `starvation.rs`, is marked. The test before it is its control.

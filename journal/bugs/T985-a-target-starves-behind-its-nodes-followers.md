@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+Fixed, but for [a short log on late drives](T1504-a-short-log-on-late-drives.md).
 
 ## Who found it
 

@@ -148,6 +148,15 @@ impl Budget {
         bytes <= share || (bytes < most && is_within_share())
     }
 
+    /// Whether room can be set aside for relayed writes that were dropped. The rest is for reads and light volumes.
+    pub fn can_invite_relayed(&self) -> bool {
+        self.request_bytes[1] < self.memory.request_bytes() / 4 * 3
+    }
+
+    pub fn held_by(&self, account: Account) -> usize {
+        self.accounts.get(&account).copied().unwrap_or_default()
+    }
+
     /// Whether even a sender that holds nothing must wait.
     pub fn is_full_for_senders(&self) -> bool {
         self.request_bytes[0] >= self.memory.request_bytes()

@@ -189,6 +189,14 @@ impl Replica {
         }
     }
 
+    /// The caller's request has been dropped.
+    pub fn ask_for_resend(&mut self, cx: &mut Context, caller: Caller) {
+        match self.target {
+            Some(_) => self.group.route_here(cx, caller),
+            None => self.group.route(cx, caller, None),
+        }
+    }
+
     /// An answer waits for its flush, and that may have ended only with the loss of a drive.
     /// What has been repaired since is in a later flush, for which a later answer waits.
     pub fn retract(&self, appended: &mut Appended, flushed: Position) {

@@ -25,6 +25,8 @@ const BACKLOGGED_SHARE_BYTES: usize = 2 * BATCH_BYTES;
 /// With this much, no host is served.
 const FULL_BYTES: usize = 3 * BACKLOGGED_BYTES;
 /// What one host may have under way through one follower. No budget of the follower's counts it.
+/// A write takes none of the follower's memory once it has been sent on, so it counts only while some
+/// peer has this much unsent. Otherwise the host's whole line would wait for one target's queue.
 const RELAYED_BYTES_MAX: usize = UNSENT_BYTES_MAX;
 /// A request may be lost, or held for long, and must not keep its room for ever.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
@@ -47,13 +49,15 @@ struct Pushback {
     moved_at: Time,
 }
 
-/// The lines to hosts that are up, each by its token. Other tokens are ignored.
+/// The lines to hosts that are up, each by its token.
 #[derive(Default)]
 pub(super) struct Hosts {
     lines: FxHashMap<Token, Pushback>,
     /// Those with something in their inbox, in the order of their turns.
     asking: VecDeque<Token>,
     unsent_bytes: usize,
+    /// The other lines that have [`RELAYED_BYTES_MAX`] unsent.
+    backlogged_peers: FxHashSet<Token>,
     pub is_paused: bool,
     /// Those that are paused while the others are served.
     pub paused: FxHashSet<Party>,
@@ -67,6 +71,7 @@ impl Hosts {
     }
 
     pub fn remove(&mut self, token: Token) {
+        self.backlogged_peers.remove(&token);
         if let Some(line) = self.lines.remove(&token) {
             self.unsent_bytes -= line.counted_bytes;
             self.asking.retain(|it| *it != token);
@@ -104,7 +109,7 @@ impl Hosts {
         let token = self.asking.pop_front()?;
         let is_backlogged = self.is_backlogged();
         let line = self.lines.get_mut(&token).expect("only an open line asks");
-        let message = line.take(now, is_backlogged);
+        let message = line.take(now, is_backlogged, !self.backlogged_peers.is_empty());
         if !line.inbox.is_empty() {
             self.asking.push_back(token);
         }
@@ -129,6 +134,10 @@ impl Hosts {
             if before == 0 || backlog < before {
                 line.moved_at = now;
             }
+        } else if backlog >= RELAYED_BYTES_MAX {
+            self.backlogged_peers.insert(token);
+        } else if !self.backlogged_peers.is_empty() {
+            self.backlogged_peers.remove(&token);
         }
     }
 
@@ -184,10 +193,11 @@ impl Pushback {
         self.begun.expire(now);
     }
 
-    fn take(&mut self, now: Time, is_backlogged: bool) -> Message {
+    fn take(&mut self, now: Time, is_backlogged: bool, counts_writes: bool) -> Message {
         let message = self.inbox.pop_front().expect("a line that asks has a message");
-        self.relayed.add(now, relayed_size(&message));
-        self.begun.add(now, answer_size(&message).filter(|_| is_backlogged));
+        let answer = answer_size(&message);
+        self.relayed.add(now, relayed_size(&message).filter(|_| counts_writes || answer.is_some()));
+        self.begun.add(now, answer.filter(|_| is_backlogged));
         if self.inbox.is_empty() {
             self.is_held = false;
             self.inbox.clear();
@@ -243,7 +253,9 @@ fn size(message: &Message, counts: fn(&Request) -> bool) -> Option<(u64, usize)>
 
 #[cfg(test)]
 mod tests {
-    use baton_proto::HostId;
+    use baton_proto::{
+        Blocks, Generation, Grant, HostId, Payload, Record, SessionId, VolumeId, Writer,
+    };
 
     use super::*;
 
@@ -261,6 +273,16 @@ mod tests {
         std::iter::from_fn(|| hosts.poll_message(Time(0))).map(|(party, ..)| party).collect()
     }
 
+    fn relayed_write(tag: u64) -> Message {
+        let grant = Grant { generation: Generation(1), host: HostId(1) };
+        let writer = Writer { grant, session: SessionId(1), sequence: tag };
+        let blocks = Blocks { first: 0, count: 64 };
+        let payload = Payload::new(vec![7; blocks.bytes()].into());
+        let op = Op::Commit(Record::Write { writer, blocks, payload, is_edge: false });
+        let (volume, seen) = (VolumeId(1), Default::default());
+        Message::Request(Request { tag, volume, seen, relay: true, backlog_ms: 0, op })
+    }
+
     #[test]
     fn hosts_take_turns() {
         assert_eq!(serve(&mut hosts()), [1, 2, 1, 2].map(|it| Party::Host(HostId(it))));
@@ -276,6 +298,20 @@ mod tests {
         hosts.note_backlog(Time(0), Token(1), 0);
         assert_eq!(serve(&mut hosts), [Party::Host(HostId(1)); 2]);
         assert!(!hosts.is_held(Token(1)));
+    }
+
+    /// T1500.
+    #[test]
+    fn relayed_writes_wait_for_answers_only_while_a_peer_is_backlogged() {
+        let served = |peer_backlog| {
+            let mut hosts = Hosts::default();
+            hosts.add(Token(1), Party::Host(HostId(1)));
+            hosts.note_backlog(Time(0), Token(2), RELAYED_BYTES_MAX);
+            hosts.note_backlog(Time(0), Token(2), peer_backlog);
+            (0..100).for_each(|tag| hosts.push(Token(1), relayed_write(tag)));
+            serve(&mut hosts).len()
+        };
+        assert_eq!([served(0), served(RELAYED_BYTES_MAX)], [100, 32]);
     }
 
     #[test]

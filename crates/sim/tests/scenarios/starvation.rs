@@ -159,6 +159,22 @@ fn targets_and_followers_share_a_log_that_is_short() -> Verdict {
     fleet.assert_waits(7.0)
 }
 
+/// The drives have bandwidth to spare, and would need two flushes for all that is queued.
+#[test]
+fn a_log_that_is_short_keeps_p4_on_drives_that_are_late() -> Verdict {
+    baton_known_bug::known_bug!("T1504" fails with "a request waited for");
+    let store = Config { commit_bytes_max: 4 << 20, ..Config::tiny() };
+    let mut fleet = Fleet::new(HOSTS, &[Kind { count: 40, ..BULK }], spread, &store)?;
+    for node in fleet.world.node_pids() {
+        let ailments = Ailments { delay: ms(150), ..Ailments::default() };
+        fleet.world.inflict(Fault::Disk(node, ailments), FOREVER);
+    }
+    fleet.run_for(WARM_UP + SPAN)?;
+    let longest = fleet.vms.iter().map(|vm| vm.longest_wait).max().expect("there are VMs");
+    assert!(longest <= ms(10_000), "a request waited for {longest:?}");
+    Ok(())
+}
+
 /// The first VM's host, which has a seventh of the bulk writers too, can't reach the target of all.
 fn through_a_follower(first: Kind) -> Verdict {
     let kinds = [first, Kind { count: 72, ..BULK }];
@@ -177,6 +193,40 @@ fn relayed_reads_have_their_turn_at_a_target_that_is_full_of_writes() -> Verdict
 #[test]
 fn so_do_relayed_writes() -> Verdict {
     through_a_follower(DEEP)
+}
+
+/// Most requests wait in their hosts' sockets. For a second, the target's answers to one host are so late.
+fn with_answers_late_by(by: Duration) -> Verdict {
+    let kinds = [Kind { count: 112, ..BULK }];
+    let mut fleet = Fleet::new(HOSTS, &kinds, |_| [TARGET, 1, 2], &Config::default())?;
+    limit_disks(&mut fleet.world, 30 * MB);
+    fleet.run_for(WARM_UP)?;
+    let to = fleet.world.home(0).expect("it is attached");
+    fleet.world.inflict(Fault::Lag { from: TARGET, to, by }, ms(1000));
+    fleet.assert_waits(1.7)
+}
+
+#[test]
+fn hosts_that_are_left_unread_wait_about_as_long_as_the_queue_needs() -> Verdict {
+    with_answers_late_by(ms(0))
+}
+
+/// The host takes a detour with all of its requests, and on its return sends them all again.
+#[test]
+fn a_needless_detour_does_not_double_that() -> Verdict {
+    baton_known_bug::known_bug!("T1320" fails with "a request waited for too long");
+    with_answers_late_by(ms(1000))
+}
+
+/// T1500. Three times as much is queued as the target keeps of relayed requests.
+#[test]
+fn writes_that_are_all_relayed_keep_the_drives_busy_with_what_lands() -> Verdict {
+    let kinds = [Kind { count: 96, ..BULK }];
+    let mut fleet = Fleet::new(HOSTS, &kinds, |_| [TARGET, 1, 2], &Config::default())?;
+    limit_disks(&mut fleet.world, 30 * MB);
+    let hosts = Vec::from_iter(fleet.world.host_pids());
+    fleet.world.partition(&hosts, &[TARGET], FOREVER);
+    fleet.assert_waits(2.0)
 }
 
 #[test]
