@@ -29,3 +29,7 @@ A tester ran an earlier form of the test, and the backlog was not served in 10 s
 ## A second look
 
 Nothing more was tried. The backlog costs 10 s or more of CPU, so one core can't serve it in 10 s in any order. Only less work for each byte would help.
+
+## After the changes to flow
+
+The marked test took 23 s, on a debug build and a busy machine. Other threads have its core for the first 10 s, and the backlog costs 10 s or more of CPU after that. So it is within a fifth of what that core allows.

@@ -70,3 +70,7 @@ A tester read the change, found only timers in it, and ran six busy volumes with
 
 The timers were read again, and nothing was built or measured. No timer is left to shorten when the successor dies at the end: the 11.9 s are about 13 flushes of 0.9 s, for a transfer and then a failover.
 The bare drives would need about half, since each of those waits behind a flush that is under way. So this is Baton's stall. To end it takes overlapping commits, or votes that are asked for before they are flushed.
+
+## After the changes to flow
+
+The marked test waits for 11.7 s, which is 13 flushes of 0.9 s. The bare drives would need about half. It does not depend on flow, and no small fix was found.

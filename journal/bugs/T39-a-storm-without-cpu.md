@@ -42,3 +42,7 @@ All four runs kept P4, and moved no target. With the wait in the VM, their longe
 ## Decision
 
 None yet. One lead: a traced target was given 63 writes at once by a VM whose queue holds 32. A host that hears nothing resends by a relay, and a copy that comes by another way takes turns of its own.
+
+## After the changes to flow
+
+The marked test waits for 12.2 s in its first case, where it had 16.4. The bare CPUs need 3 s there, and the glitch adds 3, so half is Baton's. The lead above is probably [T1320](T1320-a-bulk-writer-waits-beside-a-relayed-host.md).

@@ -101,3 +101,8 @@ A tester ran the outside check's `narrow-host-cubic` once, as root: the longest 
 ## A second look
 
 Nothing more was tried or measured. In each row of the last table, bare TCP passes 10 s in at least one run, so no change above TCP would keep P4 there. `narrow-host` has no such floor, and may be Baton's own.
+
+## After the changes to flow
+
+The marked test waits for 12.3 s. The link is 97% busy with useful data, and each byte is sent 1.03 times. On average the queues explain 2.9 s, so the simulated wait comes from uneven shares and the detour.
+Bare TCP had 8.9 to 12.6 s with such a load, on real processes. No small fix was found.

@@ -72,3 +72,7 @@ A tester cut the power of the target or of all nodes 24 times, during 32 MiB of 
 ## A second look
 
 Nothing more was tried. The bare drives need 0.5 to 5.8 s for the rows in bold, so these stalls are Baton's. At 8 MiB a flush, 128 MiB take 16 flushes or 8 s, and the growth of credit and the last commit take the rest. Only more throughput on late drives would help.
+
+## After the changes to flow
+
+The marked test still waits for 13.5 s, where the bare drives need 0.5 s. All the rest is Baton's, and no small change would end it.

@@ -56,3 +56,7 @@ A tester ran a light load beside a dead node and 20% of loss, and the longest wa
 
 Nothing more was tried or measured. At 30% each way, a segment and its acknowledgement both arrive 49% of the time. With timeouts that double from 200 ms, six failures in a row take 12.6 s, and one lone segment in 57 has those.
 From 5 ms it takes eleven, or one in 1,600. So no single TCP connection keeps P4 under any steady load, as the bare runs show.
+
+## After the changes to flow
+
+The marked test waits for 15.1 s. One bare connection with such a kernel's timeouts had 9 to 27 s in the table above, so the wait is TCP's.

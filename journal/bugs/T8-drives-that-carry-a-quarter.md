@@ -53,3 +53,7 @@ A tester read it, and ran two of the outside check's scenarios once each. `slow-
 Nothing more was tried. At 6 MB/s the bare drives need 11.1 s, so nothing could keep P4. At 8 MB/s they need 8.3 s, and the 3 s beyond that are Baton's. To win those, shards would have to order their queues together.
 
 A file system that allocates slowly is such a drive for writes to new space ([T37](T37-slow-allocation.md)). At 300 ms a slab it gives 27 MiB/s, which is 430 scattered writes a second, once the log is full.
+
+## After the changes to flow
+
+The marked tests wait for 11.8 s at 8 MB/s, and 16.9 s at 6. The bare drives need 8.3 and 11.1 s, so Baton takes 1.4 and 1.5 times that. No small fix was found.
