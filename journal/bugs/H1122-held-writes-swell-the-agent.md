@@ -2,7 +2,8 @@
 
 ## Status
 
-Fixed.
+The memory is bounded. But all held writes are still sent again each second, and there was no time to change that.
+To try only one would keep an overwrite waiting that needs no room, so the nodes would have to say when room has come.
 
 ## Who found it
 
@@ -29,3 +30,5 @@ On Linux 6.12, reads and trims now wait behind 16 MiB of held writes, as the gui
 ## Tests
 
 `a_devices_unanswered_writes_take_bounded_memory`, in `host/src/client/tests.rs`.
+
+`held_writes_are_not_all_sent_again_to_nodes_that_are_still_full` shows the rest, and is marked.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, for a lack of room. By reading, each stop and start of a ring still adds one copy of a zeroing that is under way.
+Fixed, for a lack of room. Each stop and start of a ring still adds one copy of a zeroing that is under way. There was no time to fix that: the new ring would have to adopt the old one's requests.
 
 ## Who found it
 
@@ -27,3 +27,5 @@ A refused write may now land after a later, overlapping one of its queue, as on 
 ## Tests
 
 `only_a_write_that_has_lacked_room_is_tried_again`, in `host/src/vhost_user/ring.rs`.
+
+`a_zeroing_is_carried_out_once_though_its_guest_is_paused_meanwhile` shows the rest, and is marked.

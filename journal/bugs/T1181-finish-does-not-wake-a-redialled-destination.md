@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. It came with the fix of [L917](L917-a-paused-destination-takes-the-disks.md), and was in no release.
+Fixed, unless the controller can't reach that agent. There was no time for that rest. The bug came with the fix of [L917](L917-a-paused-destination-takes-the-disks.md), and was in no release.
 
 ## Who found it
 
@@ -30,3 +30,5 @@ For vhost-user disks, those two calls take one more round trip and one save by t
 ## Tests
 
 `a_destination_that_has_dialled_again_needs_no_controller_once_a_step_has_been_answered`, and the case [`finish_does_not_wake_the_guest`](../../crates/baton/tests/cases/finish_does_not_wake_the_guest.sh).
+
+`nor_does_it_if_its_agent_was_away_during_that_step` shows the rest, and is marked.

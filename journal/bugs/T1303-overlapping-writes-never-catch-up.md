@@ -27,3 +27,5 @@ While room is lacking, a write that succeeds brings the next try of the held one
 ## Tests
 
 `a_write_that_is_held_behind_another_has_that_one_tried_at_once`, and the case `overlapping_writes_never_catch_up`.
+
+`overlapping_writes_catch_up_once_there_is_room` shows the rest, and is marked.

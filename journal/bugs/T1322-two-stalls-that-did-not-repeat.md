@@ -19,4 +19,4 @@ Unknown. It may be the machine's load.
 
 ## Test
 
-None.
+`no_request_waits_ten_seconds_beside_an_unsteady_follower` is marked as a race, and runs the second of those faults. It has yet to show the stall, and there was no time to look for its trigger. Nothing runs the first.

@@ -21,7 +21,8 @@ None. To wait for the rebuild would no longer test its pace.
 
 ## Tests
 
-That test, which has no mark.
+That test has no mark. `a_rebuild_keeps_its_pace_on_a_machine_that_is_short_of_cpu` runs its workload on one core beside 32 busy threads, and is marked.
+In a run like it, requests waited for 39 s, and the judge found no broken promise: the volumes had no majority. That is the cause above.
 
 ## Seen again
 

@@ -90,6 +90,7 @@ cases! {
     #[ignore = "a heavy load"] kill_on_full_links {}
     #[ignore = "a heavy load"] target_starves_behind_followers {}
     #[ignore = "a heavy load"] relayed_requests_starve {}
+    #[ignore = "a heavy load"] relayed_writes_collapse {}
     #[ignore = "a heavy load"] small_writes_starve_beside_large {}
     #[ignore = "a heavy load"] unsteady_follower {}
     #[ignore = "slow"] reboot_needs_both_peers_at_once { known_bug!("T990" fails with "with a majority in reach"); }
@@ -133,6 +134,13 @@ cases! {
     #[ignore = "needs QEMU 10"] paused_guest_is_saved_and_then_refused {}
     #[ignore = "slow"] two_machines_share_a_generation {}
     superseded_attachment_passes_for_well {}
+}
+
+#[test]
+#[ignore = "a heavy load"]
+fn no_request_waits_ten_seconds_beside_an_unsteady_follower() {
+    known_bug!("T1322" may fail with "stalled for");
+    run("unsteady_follower");
 }
 
 fn run(name: &str) {

@@ -150,6 +150,28 @@ fn a_guest_that_was_paused_through_a_growth_of_one_block_is_told_of_it_by_its_ne
     assert!(size_bytes != DISK_BYTES + 4096, "QEMU will tell its guest nothing: it has that size");
 }
 
+#[test]
+fn a_zeroing_is_carried_out_once_though_its_guest_is_paused_meanwhile() {
+    known_bug!("T1100" fails with "it was carried out again");
+    let cluster = TestCluster::start();
+    let mut vm = Vm::boot(&attach(&cluster, "db"));
+    let metric = |name: &str| -> u64 {
+        let metrics = fetch(&cluster.process("h1").url("/metrics")).unwrap();
+        metrics.lines().find_map(|it| it.strip_prefix(name)).unwrap().trim().parse().unwrap()
+    };
+    vm.write(0, 1);
+    ["n1", "n2"].iter().for_each(|node| cluster.process(node).pause().unwrap());
+    vm.guest.submit(0, 1, Request::WriteZeroes { offset: 0, length: MIB });
+    wait_until("the agent took the zeroing", || metric("baton_host_window_bytes ") > 0);
+    vm.device.stop(&vm.guest).unwrap();
+    vm.device.start(&vm.guest).unwrap();
+    ["n1", "n2"].iter().for_each(|node| cluster.process(node).resume().unwrap());
+    assert_eq!(vm.answer(0).cookie, 1);
+    let zeroed = || metric("baton_host_bytes_total{op=\"zero\"}");
+    wait_until("the zeroing was counted", || zeroed() > 0);
+    assert!(zeroed() == MIB, "it was carried out again");
+}
+
 /// W934. QEMU tells its guest only of a size that differs from the last one that it has heard.
 #[test]
 fn a_guest_that_was_paused_through_a_growth_is_told_of_it_by_its_next_qemu() {

@@ -264,6 +264,49 @@ fn a_devices_write_that_has_passed_one_that_lacked_room_is_done_again_behind_tha
     assert!(frontend.requests.pending.is_empty());
 }
 
+#[test]
+fn held_writes_are_not_all_sent_again_to_nodes_that_are_still_full() {
+    baton_known_bug::known_bug!("H1122" fails with "all are sent again");
+    let mut host = Host::new();
+    host.frontend.has_devices = true;
+    let mut device = host.connect();
+    for id in 1..=8u64 {
+        let mut request = write(4096);
+        request[16..24].copy_from_slice(&(4096 * id).to_be_bytes());
+        device.write_all(&request).unwrap();
+        host.turn(|| {});
+        host.frontend.finish(Time(0), id, Err(IoError::NoSpace));
+    }
+    let Host { frontend, agent, .. } = &mut host;
+    assert_eq!(frontend.requests.held.len(), 8);
+    frontend.receive(Time(0) + ROOM_RETRY, agent, &mut [0; READ_BYTES]);
+    assert!(!frontend.requests.held.is_empty(), "all are sent again");
+}
+
+/// The device keeps four writes of the same bytes in flight, and only the first lacks room.
+#[test]
+fn overlapping_writes_catch_up_once_there_is_room() {
+    baton_known_bug::known_bug!("T1303" fails with "they never catch up");
+    let mut host = Host::new();
+    host.frontend.has_devices = true;
+    let mut device = host.connect();
+    let mut result = Err(IoError::NoSpace);
+    for _ in 0..100 {
+        (host.frontend.requests.pending.len()..4)
+            .for_each(|_| device.write_all(&write(NEW_BYTES)).unwrap());
+        host.turn(|| {});
+        let Host { frontend, agent, .. } = &mut host;
+        frontend.receive(Time(0) + ROOM_RETRY, agent, &mut [0; READ_BYTES]);
+        let Requests { pending, held, .. } = &frontend.requests;
+        let mut tried = Vec::from_iter(pending.keys().copied().filter(|it| !held.contains(it)));
+        tried.sort_unstable();
+        for id in tried {
+            frontend.finish(Time(0), id, std::mem::replace(&mut result, Ok(Completion::Ok)));
+        }
+    }
+    assert!(host.frontend.requests.held.is_empty(), "they never catch up");
+}
+
 /// T1303.
 #[test]
 fn a_write_that_is_held_behind_another_has_that_one_tried_at_once() {

@@ -88,6 +88,28 @@ fn a_rebuild_keeps_its_pace_when_every_disk_is_slow() {
 }
 
 #[test]
+#[ignore = "it fills a core for a minute"]
+fn a_rebuild_keeps_its_pace_on_a_machine_that_is_short_of_cpu() {
+    baton_known_bug::known_bug!("T86" fails with "requests were left waiting");
+    // All that this thread starts has the same core.
+    let mut cores = rustix::thread::CpuSet::new();
+    cores.set(rustix::thread::sched_getcpu());
+    rustix::thread::sched_setaffinity(None, &cores).unwrap();
+    let run = std::thread::spawn(|| Outcome::of("faults/disk-empty-and-slow", &[]));
+    std::thread::scope(|scope| {
+        let compete = || {
+            while !run.is_finished() {
+                std::hint::spin_loop()
+            }
+        };
+        (0..32).for_each(|_| drop(scope.spawn(compete)));
+    });
+    let run = run.join().unwrap();
+    assert!(run.get("stall_ms/max") <= 10_000.0, "requests were left waiting");
+    run.assert_clean();
+}
+
+#[test]
 fn a_node_that_returns_with_an_old_disk_can_stand_in_for_another() {
     survives("disk-old", 1..=2);
 }

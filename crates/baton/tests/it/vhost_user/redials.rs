@@ -1,5 +1,7 @@
 //! From 9.1, a QEMU that dials again starts its rings even if its guest is paused.
 
+use std::time::{Duration, Instant};
+
 use super::*;
 
 /// A destination whose guest has arrived with a read and a write in its ring, and whose QEMU has dialled again.
@@ -80,4 +82,22 @@ fn a_destination_that_has_dialled_again_needs_no_controller_once_a_step_has_been
         assert_eq!(vm.answer(0), Answer { cookie: 2, result: Ok(Vec::new()) }, "{step}");
         cluster.revive("c1");
     }
+}
+
+#[test]
+fn nor_does_it_if_its_agent_was_away_during_that_step() {
+    known_bug!("T1181" fails with "the write still waits");
+    let cluster = TestCluster::start();
+    attach(&cluster, "db");
+    let mut vm = redialled(&cluster.api.begin("move", "db", "h2").exports["db"]);
+    cluster.process("h2").kill().unwrap();
+    cluster.api.step("move", "finish").ok::<Migration>();
+    cluster.process("c1").kill().unwrap();
+    cluster.process("h2").start().unwrap();
+    vm.device.size_bytes().unwrap();
+    let back_at = Instant::now();
+    wait_until("the write was answered", || {
+        assert!(back_at.elapsed() < Duration::from_secs(10), "the write still waits");
+        vm.guest.poll(0).is_some()
+    });
 }
