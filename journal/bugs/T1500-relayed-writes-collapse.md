@@ -29,8 +29,11 @@ No message is new, so older agents gain too.
 | --- | --- | --- |
 | Before | 15; 15.5 and 16.3 | 26; 11.5, 11.9 and 12.6 |
 | Only dropping the rest of a round, one run | 13.5 s | 11.9 s |
-| **Now,** one run of a debug build | 34; 4.2 | 34; 6.4 |
+| **Now,** on a debug build | 34; 4.2, 4.3 and 4.4 | 34; 6.4 |
 | No cut | 35; 4.9 | |
+
+Those disks were of 2 MiB, and were written through two connections. Since overlapping writes [wait for each other](L1301-a-replay-undoes-another-connections-write.md), the same load has 7.6 s with no cut, and 9.7 to 10.8 s with six.
+Each write in a chain of overlaps stands in the queue again. That is another cause, so the case here has larger disks.
 
 ## What it cost
 

@@ -16,13 +16,13 @@ LOAD = {"depth": 4, "iops": 0.1, "sizes": "262144:1", "read": 0, "trim": 0, "hot
 
 
 async def scenario(w):
-    await w.up(hosts=6, capacity="700M", fuse=True)
+    await w.up(hosts=6, capacity="2G", fuse=True)
     if "one" in sys.argv:
         cut, disks = ["h1"], [("h1", 28), ("h1", 28), ("h2", 12), ("h3", 12)]
     else:
         cut, disks = w.hosts, [(host, 16) for host in w.hosts]
     vms = await asyncio.gather(
-        *[Vm().create(w, f"v{i}", count, 2 * MIB, host=h, target="n1", **LOAD) for i, (h, count) in enumerate(disks)]
+        *[Vm().create(w, f"v{i}", count, 8 * MIB, host=h, target="n1", **LOAD) for i, (h, count) in enumerate(disks)]
     )
     w.tell(w.nodes, {"volatile": False, "rate": 40e6, "flush": 0.001})
     with contextlib.nullcontext() if "control" in sys.argv else w.cut("n1", cut):

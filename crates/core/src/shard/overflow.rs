@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::context::Caller;
 use crate::flow::{Account, Budget, LARGE_BYTES};
-use crate::tuning::LASTING;
+use crate::tuning::{LASTING, STUCK_AFTER};
 
 type Sender = (VolumeId, Party);
 
@@ -26,7 +26,9 @@ struct Dropped {
 /// The room that is set aside for a sender's writes, from this number on.
 struct Reservation {
     first_number: u64,
+    invited: Caller,
     bytes: usize,
+    /// A host that has missed its invitation inquires before then.
     expires_at: Time,
 }
 
@@ -65,8 +67,10 @@ impl Overflow {
             self.dropped.remove(&sender).expect("a sender in the queue has lost a write");
         let bytes = bytes.min(budget.memory().volume_bytes());
         budget.hold_request(last.account(), bytes);
-        self.reserved
-            .insert(sender, Reservation { first_number, bytes, expires_at: now + LASTING });
+        self.reserved.insert(
+            sender,
+            Reservation { first_number, invited: last, bytes, expires_at: now + STUCK_AFTER },
+        );
         self.moved_at = now;
         Some(last)
     }
@@ -82,14 +86,17 @@ impl Overflow {
         let number = caller.tag >> ROUND_BITS;
         let first_loss = Dropped { first_number: number, last: caller, bytes };
         if let Some(dropped) = self.dropped.get_mut(&sender) {
-            let is_same_round = (dropped.last.tag ^ caller.tag).trailing_zeros() >= ROUND_BITS;
-            *dropped = match is_same_round {
-                true => Dropped { last: caller, bytes: dropped.bytes + bytes, ..*dropped },
-                false => first_loss,
-            };
+            match rounds_since(dropped.last, caller) {
+                0 => (dropped.last, dropped.bytes) = (caller, dropped.bytes + bytes),
+                1.. => *dropped = first_loss,
+                // It has come late by another follower. The host heeds no answer to it.
+                ..0 => {}
+            }
             return false;
         }
         let is_taken = match self.reserved.get_mut(&sender) {
+            // It left before the invitation came, and will be sent again.
+            Some(reservation) if rounds_since(reservation.invited, caller) == 0 => return false,
             Some(reservation) if number >= reservation.first_number => {
                 let used = bytes.min(reservation.bytes);
                 budget.release_request(account, used);
@@ -119,6 +126,10 @@ impl Overflow {
         }
         is_taken
     }
+}
+
+fn rounds_since(earlier: Caller, caller: Caller) -> i8 {
+    (caller.tag as u8).wrapping_sub(earlier.tag as u8) as i8
 }
 
 #[cfg(test)]
@@ -162,6 +173,18 @@ mod tests {
     }
 
     #[test]
+    fn a_write_of_an_earlier_round_takes_neither_the_invitation_nor_its_room() {
+        let (mut overflow, mut budget) = overflowed();
+        for (number, round) in [(7, 1), (9, 0)] {
+            assert!(!overflow.admits_write(Time(0), &mut budget, caller(1, number, round), WRITE));
+        }
+        let invited = overflow.invite(Time(0), &mut budget);
+        assert_eq!(invited.map(|it| it.tag), Some(caller(1, 7, 1).tag));
+        assert!(!overflow.admits_write(Time(0), &mut budget, caller(1, 8, 1), WRITE));
+        assert!(overflow.admits_write(Time(0), &mut budget, caller(1, 7, 2), WRITE));
+    }
+
+    #[test]
     fn a_light_volume_passes_the_queue_only_while_that_moves() {
         let (mut overflow, mut budget) = overflowed();
         assert!(overflow.admits_write(Time(0), &mut budget, caller(3, 1, 0), 4096));
@@ -172,7 +195,7 @@ mod tests {
     fn a_sender_that_stays_away_loses_its_room() {
         let (mut overflow, mut budget) = overflowed();
         assert_eq!(std::iter::from_fn(|| overflow.invite(Time(0), &mut budget)).count(), 2);
-        assert!(overflow.invite(Time(0) + LASTING, &mut budget).is_none());
+        assert!(overflow.invite(Time(0) + STUCK_AFTER, &mut budget).is_none());
         assert_eq!(budget.request_bytes(), 0);
     }
 }
