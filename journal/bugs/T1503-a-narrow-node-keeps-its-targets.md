@@ -29,7 +29,7 @@ The queue that a shard's own writes keep meeting now counts as its link's round 
 
 The first form counted the whole queue, and failed three scenarios. Two lossy nodes were put down to their round trips. And a link that was a quarter too small for one second lost its targets just as all nodes became distant, where the move took 14 s.
 
-In five runs of the tester's case with that form, the targets left within 4 s, and the longest wait was 2.0 s. One run at 10 MB/s had 2.6 s.
+In five runs of the tester's case with that form, the targets left within 4 s, and the longest wait was 2.0 s. One run at 10 MB/s had 2.6 s. Three more, once credit's part was left out, had at most 2.2 s.
 
 ## What it cost
 
