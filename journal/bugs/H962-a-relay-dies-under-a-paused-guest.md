@@ -2,7 +2,7 @@
 
 ## Status
 
-The second is fixed. The first is open, and not yet attempted.
+The second is fixed. The first is open, and there has been no time to attempt it.
 
 ## Who found it
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Open. There has been no time to attempt it.
 
 ## Who found it
 
