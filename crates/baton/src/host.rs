@@ -23,7 +23,8 @@ Examples:
   baton host resume h1 h2
   baton host check --config /etc/baton/host.toml
   baton host run --config /etc/baton/host.toml
-  baton host restart --config /etc/baton/host.toml";
+  baton host restart --config /etc/baton/host.toml
+  baton host helper --config /etc/baton/host.toml --socket /run/baton-helper.sock";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
