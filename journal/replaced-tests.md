@@ -1545,6 +1545,7 @@ Trims of whole blocks are again held to 10 s, as the first reviewer asked. These
 `sim/check/copies.rs` knew whether a volume was spread over racks. It now knows the widest kind of domain that the volume is spread over: node, rack or zone. Where there are no zones, each rack counts as one, so every earlier seed is judged as before. The acts that took a rack now take a zone, if there are any.
 The benchmark leaves one zone of three down for its read-back, as it does one rack.
 Model-reviewed: as strict with no zones, where each old rule reduces to what it was, and stricter with them. In a zoned run a volume that is in three racks but two zones is tried with the loss of one node only.
+
 ## The moving guest's memory
 
 | Test | What it does now | Review |
@@ -1572,6 +1573,7 @@ Model-reviewed: as strict. The first failing seed must still fail by the planted
 `a_malformed_request_gets_400` tried a size of 512 bytes, which is now valid. It tries 511, and 1 GiB and 256.
 `an_image_of_any_format_and_size_is_imported_exactly…` expected zeros up to the next 4 KiB. It now expects the image's exact length, and so does `an_image_comes_back_as_it_went_in`. None is a fault test.
 Model-reviewed: as strict for the new rule.
+
 ## Held writes
 
 | Test | What it does now | Review |
@@ -1652,8 +1654,8 @@ Model-reviewed: as strict for the new rule.
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `the_unluckiest_write_keeps_the_promise…` | Seed 17 no longer shows [T260](bugs/T260-a-rack-lost-in-a-starved-and-lossy-fleet.md), so it has a test with no mark, which holds the 10 s. The mark has moved to seed 90, whose stall of 11.1 s may not grow. Seed 17's could not pass 10.5 s. Seed 90 then stopped showing it too, and has joined seed 17. The mark is now on seed 45, whose stall may not pass 10.7 s. | Not yet reviewed. |
-| The tests of block devices in guests | Each guest runs at the high priority that the CSI driver's had, after two passed their 240 s on a machine with a load of 80. No limit has changed. | Not yet reviewed. |
+| `the_unluckiest_write_keeps_the_promise…` | Seed 17 no longer shows [T260](bugs/T260-a-rack-lost-in-a-starved-and-lossy-fleet.md), so it has a test with no mark, which holds the 10 s. The mark has moved to seed 90, whose stall of 11.1 s may not grow. Seed 17's could not pass 10.5 s. Seed 90 then stopped showing it too, and has joined seed 17. The mark is now on seed 45, whose stall may not pass 10.7 s. | Model-reviewed: as strict. Each seed that has lost the mark now holds the 10 s. |
+| The tests of block devices in guests | Each guest runs at the high priority that the CSI driver's had, after two passed their 240 s on a machine with a load of 80. No limit has changed. | Model-reviewed: as strict. The 240 s are no promise. |
 
 ## Connections that last
 
@@ -1698,26 +1700,26 @@ These took a crash of the agent as the way to close a guest's connection, which 
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `a_full_rack_of_three_leaves_no_room` | It asserted the refusal that was [W940](bugs/W940-one-full-node-bars-every-creation.md). `one_full_rack_of_three_is_done_without_and_two_leave_no_room` asserts that the full shard comes last, that none is used while its rack has another, and the same refusal once a second is full or down. | Not yet reviewed. |
-| `a_replica_that_missed_a_reverts_reservation_goes_by_the_size_in_its_entry` | Its store now has ample memory, since its figures are of blocks, and a size now includes [the price of rows](row-price.md). No assertion has changed. | Not yet reviewed. |
-| `a_node_that_is_down_during_a_sparse_revert_reserves_only_what_that_needs` | It wrote 4 KiB in each MiB, which counted as 64 KiB. It now writes 64 KiB, so that its limits stand. | Not yet reviewed. |
+| `a_full_rack_of_three_leaves_no_room` | It asserted the refusal that was [W940](bugs/W940-one-full-node-bars-every-creation.md). `one_full_rack_of_three_is_done_without_and_two_leave_no_room` asserts that the full shard comes last, that none is used while its rack has another, and the same refusal once a second is full or down. | Model-reviewed: as strict. |
+| `a_replica_that_missed_a_reverts_reservation_goes_by_the_size_in_its_entry` | Its store now has ample memory, since its figures are of blocks, and a size now includes [the price of rows](row-price.md). No assertion has changed. | Model-reviewed: weaker, and [since tightened](#a-second-reading-of-the-changes-since-a19f3874). |
+| `a_node_that_is_down_during_a_sparse_revert_reserves_only_what_that_needs` | It wrote 4 KiB in each MiB, which counted as 64 KiB. It now writes 64 KiB, so that its limits stand. | Model-reviewed: weaker, and [since tightened](#a-second-reading-of-the-changes-since-a19f3874). |
 
 ## The attacher's wrong variants
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `a_wrong_variant_of_each_rule_is_caught` | Since [W931](bugs/W931-a-vm-migrates-onto-a-salvaged-copy.md)'s fix, rule 7 bars a launcher whose connection has gone. So `ReplacesClosed` did no harm, and `TrustsCaches` first left a pod waiting. The three variants that disconnect wrongly now run without rule 7. Their stories, and the harms that the model must find, are the same. | Not yet reviewed. |
-| `a_full_rack_of_three_leaves_no_room` | It asserted the refusal that was [W940](bugs/W940-one-full-node-bars-every-creation.md). `one_full_rack_of_three_is_done_without_and_two_leave_no_room` asserts that the full shard comes last, that none is used while its rack has another, and the same refusal once a second is full or down. | Model-reviewed: as strict. |
-| `a_replica_that_missed_a_reverts_reservation_goes_by_the_size_in_its_entry` | Its store now has ample memory, since its figures are of blocks, and a size now includes [the price of rows](row-price.md). No assertion has changed. | Model-reviewed: weaker, and [since tightened](#a-second-reading-of-the-changes-since-a19f3874). |
-| `a_node_that_is_down_during_a_sparse_revert_reserves_only_what_that_needs` | It wrote 4 KiB in each MiB, which counted as 64 KiB. It now writes 64 KiB, so that its limits stand. | Model-reviewed: weaker, and [since tightened](#a-second-reading-of-the-changes-since-a19f3874). |
+| `a_wrong_variant_of_each_rule_is_caught` | Since [W931](bugs/W931-a-vm-migrates-onto-a-salvaged-copy.md)'s fix, rule 7 bars a launcher whose connection has gone. So `ReplacesClosed` did no harm, and `TrustsCaches` first left a pod waiting. The three variants that disconnect wrongly now run without rule 7. Their stories, and the harms that the model must find, are the same. | Model-reviewed: as strict. The sound planner is judged as before. |
 
 ## A write behind another connection's (L1301)
 
 The case `replay_undoes_another_connections_write` demanded that the second write be acknowledged while the first was under way, which is the cause of the bug. It now sends that write aside, and fails as before if it was acknowledged and is lost.
 `a_record_is_not_whole_while_a_replay_would_undo_a_rivals_write` tested the earlier fix. The same assertions now hold for the record of the write that waits.
+
+Model-reviewed: the case is [weaker](#weaker-since-227ffba3), and the unit test is as strict.
+
 ## Last backups, and disks that move between standbys
 
-The first three asserted the bug itself. Nobody else has read these changes yet.
+The first three asserted the bug itself. Model-reviewed: all are as strict for the new rules.
 
 | Test | What it does now |
 | --- | --- |
@@ -1729,7 +1731,7 @@ The first three asserted the bug itself. Nobody else has read these changes yet.
 
 ## A CSI detach from under a mount (L920)
 
-`guest/kubelet.sh` demanded plain success of two such detaches, which is the bug. Each must now fail once with `DATA_LOSS`, and then succeed.
+`guest/kubelet.sh` demanded plain success of two such detaches, which is the bug. Each must now fail once with `DATA_LOSS`, and then succeed. Model-reviewed: stricter.
 
 ## A second reading of the changes since a19f3874
 
@@ -1742,7 +1744,7 @@ It found the entries from [Connections that last](#connections-that-last) on as 
 
 ### Weaker, and now tightened
 
-Each was seen to pass. None was tried against a planted bug, and nobody else has read the tightening.
+Each was seen to pass. None was tried against a planted bug. Model-reviewed: each tightening (b570b2e4, 0af2b50e, fa25ee10 and 578f0b74) is stricter than what it replaced.
 
 | Test | What had changed | Now |
 | --- | --- | --- |
@@ -1751,52 +1753,103 @@ Each was seen to pass. None was tried against a planted bug, and nobody else has
 | `a_node_that_is_down_during_a_sparse_revert…` | It wrote 64 KiB, which left out the rows whose price has changed. | A second test writes 4 KiB. The node must count 9 MiB, and reserve at most 11 MiB. As before, that limit is the volume's whole size; 0.45 MiB was seen. |
 | `a_replica_that_missed_a_reverts_reservation…` | With ample memory a row's price was zero. | It runs with scarce memory too, and asserts exact sizes before and after the revert. |
 | The case `dead_writer_resent_late` | All three tries with a lost connection could pass on EIO, with no read. | A write that gets EIO is made again and must succeed, so a read judges every try. The one run met no EIO. |
-| `the_authoritys_key_alone_plants_no_successor_in_a_member` | It called `Credentials::renew` with no sender, and a sound controller's successor looks just the same there. It was expected to fail. | `a_revoked_controller_at_a_controllers_address_plants_no_authority` sends the same successor to a real host and node, from a controller's address. |
-| `a_drain_ends_after_harm_in_a_seed_beyond_the_sweep`, and the wide model's wait for drains | The model repaired nothing, though a drain must wait for repair (H286). | It first demands, with no repair, that all that is undamaged has moved. Then it repairs, and demands the drain's end. |
-| `an_abort_leaves_the_source_its_disks…`, in their set-up | They waited until the hostile claim was answered as committed. With no lock it is now refused unlogged. | They wait for either answer. What they demand afterwards is the same. |
 
 ### Still weaker
 
 | Test | What it lets through |
 | --- | --- |
+| The simulator's network, in `full_links` and in odd seeds | [Urgent messages](urgent-messages.md) pass data behind only 25 ms and 64 KiB. Real sockets keep up to 50 ms and 256 KiB, and with those both stories of `full_links` miss their limits. |
 | `snapshots_hold_through_deletions…` | It now also asks what a snapshot holds before it rests. That may exceed what is freed by 64 KiB for each block promoted meanwhile, where the old test allowed nothing. The product does [overstate it](bugs/H1220-a-test-races-with-promotions.md) for that moment. |
 
 ## One chooser of targets
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `a_target_is_offered_to_a_sick_heir_only_if_no_better_one_takes_it` | The controller's ranking that it tested is gone. `a_drain_settles_for_a_sicker_replica_only_if_a_better_one_does_not_take_over` asks the same of [the chooser](chooser.md), with the same pairs and the same 3 s. | Not reviewed yet. |
-| `a_new_target_stays_for_a_while_and_goes_back_to_neither_of_the_last_two` | It is `balancing_leaves_a_new_target_for_a_while_and_goes_back_to_neither_of_the_last_two`, with the same times. | Not reviewed yet. |
-| Two stories in `old_disks.rs` that order a target back to its first node | A target now refuses that as a step of balancing, so they would have tested less. They drain every other node instead. Their demands are unchanged. | Not reviewed yet. |
-| `overload_is_pushed_back_and_changes_no_target` | It is back as it was before it allowed 16 handovers, and allows none ([T890](bugs/T890-balancing-in-a-test-of-overload.md)). The copy of it with no controller has gone, since it asked nothing more. | Not reviewed yet. |
-| The rule of `check/` that targets don't flap | Any handover was excused if the controller had logged some move of that volume. It must now match an earlier order to leave that very node, and for load to go to that very node. Still only one is excused. A change may now cost only three epochs, and faults that had no limit have one on handovers that nobody ordered. `nothing` and `fill-devices-in-turn` are new faults. | Not reviewed yet. |
+| `a_target_is_offered_to_a_sick_heir_only_if_no_better_one_takes_it` | The controller's ranking that it tested is gone. `a_drain_settles_for_a_sicker_replica_only_if_a_better_one_does_not_take_over` asks the same of [the chooser](chooser.md), with the same pairs and the same 3 s. | Model-reviewed: as strict. |
+| `a_new_target_stays_for_a_while_and_goes_back_to_neither_of_the_last_two` | It is `balancing_leaves_a_new_target_for_a_while_and_goes_back_to_neither_of_the_last_two`, with the same times. | Model-reviewed: [weaker](#weaker-since-227ffba3). |
+| Two stories in `old_disks.rs` that order a target back to its first node | A target now refuses that as a step of balancing, so they would have tested less. They drain every other node instead. Their demands are unchanged. | Model-reviewed: as strict. |
+| `overload_is_pushed_back_and_changes_no_target` | It is back as it was before it allowed 16 handovers, and allows none ([T890](bugs/T890-balancing-in-a-test-of-overload.md)). The copy of it with no controller has gone, since it asked nothing more. | Model-reviewed: stricter. But no overload runs without a controller any more. |
+| The rule of `check/` that targets don't flap | Any handover was excused if the controller had logged some move of that volume. It must now match an earlier order to leave that very node, and for load to go to that very node. Still only one is excused. A change may now cost only three epochs, and faults that had no limit have one on handovers that nobody ordered. `nothing` and `hover-at-full` are new faults. | Model-reviewed: stricter. |
 
 ## A join with another address, a count of snapshots, and a rule for doubts
 
-Nobody else has read these yet.
+Model-reviewed: both are as strict.
 
 | Test | What changed |
 | --- | --- |
 | `join_after_a_successor_at_the_same_address`, in `replaced_machines.rs` | Its last `join` named an address that was not in the machine's config, and that was [ignored](bugs/W943-a-repeated-join-ignores-its-options.md). It now names the config's. Its two tests assert what they did. |
 | `a_salvage_brings_back_no_snapshot_or_export…` | It waits for two snapshots [before it takes a third](bugs/H1460-a-test-counts-snapshots-by-an-old-report.md), and then for three. |
-| The rule of `check/` that targets don't flap | Any handover was excused if the controller had logged some move of that volume. It must now match an earlier order to leave that very node, and for load to go to that very node. Still only one is excused. A change may now cost only three epochs, and faults that had no limit have one on handovers that nobody ordered. `nothing` and `hover-at-full` are new faults. | Not reviewed yet. |
+
 ## Judges that are strict again
 
 | Check | What it does now | Review |
 | --- | --- | --- |
-| The simulator's demand for progress | Its last writes were sent a moment after the time by which it picked them, so none was waited for. They must now end within the same 10 s. | Not yet reviewed. |
-| `drain`, in the scenarios | Likewise, it waits for a request that a busy host has taken up late. | Not yet reviewed. |
-| The judge of demotions | A target must have missed the voter for the whole 30 s. The other survivor still needs half, which is the product's rule. `a_demotion_after_twenty_seconds_is_caught` plants the bug. | Not yet reviewed. |
-| Expulsions and relayed questions | Each node hears of an expulsion in its own time, and only while it reaches the controller. A report counts only once the controller has it, and its questions pass no cut. | Not yet reviewed. |
-| The simulator's network | Nothing passes anything behind a full link, as before [urgent messages](urgent-messages.md), but in `full_links` and in odd seeds. Those keep the usual 25 ms and 64 KiB. With a socket's worst, 50 ms and 256 KiB, the two stories of `full_links` miss their limits: 0.68 s against 0.5, and 5.15 s against 5. | Not yet reviewed. |
-| The network from before 51eddf64 | It is kept as `Sockets::Unbuffered`. T260's story passes on it with the four seeds that it had then. | Not yet reviewed. |
-| `check/`, on a vhost-user-blk request that is never answered | Its wait counted only until a fence was possible. It now counts until the fence is certain, faults aside. | Not yet reviewed. |
-| `check/`, on waits for room | A write may wait for as long as room is lacking, where NBD gets ENOSPC. A read or trim behind it is reported as the open bug [T1560](bugs/T1560-reads-wait-behind-a-write-that-lacks-room.md), which does not fail the run. | Not yet reviewed. |
-| Keys under mixed controllers | `keys_that_are_replaced_under_mixed_controllers…` has the story that 063b5032 dropped, from the last release, with a deletion through each controller. | Not yet reviewed. |
-| An exhausted follower with loose blocks | `a_follower_that_loose_blocks_have_exhausted…` has the case that 76c53661 and f1f0f88d left out. | Not yet reviewed. |
+| The simulator's demand for progress | Its last writes were sent a moment after the time by which it picked them, so none was waited for. They must now end within the same 10 s. | Model-reviewed: stricter. |
+| `drain`, in the scenarios | Likewise, it waits for a request that a busy host has taken up late. | Model-reviewed: stricter. |
+| The judge of demotions | A target must have missed the voter for the whole 30 s. The other survivor still needs half, which is the product's rule. `a_demotion_after_twenty_seconds_is_caught` plants the bug. | Model-reviewed: stricter. |
+| Expulsions and relayed questions | Each node hears of an expulsion in its own time, and only while it reaches the controller. A report counts only once the controller has it, and its questions pass no cut. | Model-reviewed: stricter. |
+| The simulator's network | Nothing passes anything behind a full link, as before [urgent messages](urgent-messages.md), but in `full_links` and in odd seeds. Those keep the usual 25 ms and 64 KiB. With a socket's worst, 50 ms and 256 KiB, the two stories of `full_links` miss their limits: 0.68 s against 0.5, and 5.15 s against 5. | Model-reviewed: stricter, but [still weaker](#still-weaker) in `full_links` and in odd seeds. |
+| The network from before 51eddf64 | It is kept as `Sockets::Unbuffered`. T260's story passes on it with the four seeds that it had then. | Model-reviewed: stricter. It does not count needless changes of target, as the other stories of that fleet do. |
+| `check/`, on a vhost-user-blk request that is never answered | Its wait counted only until a fence was possible. It now counts until the fence is certain, faults aside. | Model-reviewed: stricter. |
+| `check/`, on waits for room | A write may wait for as long as room is lacking, where NBD gets ENOSPC. A read or trim behind it is reported as the open bug [T1560](bugs/T1560-reads-wait-behind-a-write-that-lacks-room.md), which does not fail the run. | Model-reviewed: as strict. It fails the same runs, and reports more. |
+| Keys under mixed controllers | `keys_that_are_replaced_under_mixed_controllers…` has the story that 063b5032 dropped, from the last release, with a deletion through each controller. | Model-reviewed: stricter. |
+| An exhausted follower with loose blocks | `a_follower_that_loose_blocks_have_exhausted…` has the case that 76c53661 and f1f0f88d left out. | Model-reviewed: stricter. |
+
 ## A longer outage before `host resume`
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| `resume_fails_after_an_outage` | Its agent is down for 32 s, and not 17. The holder now bridges the first 15 s, so the old outage no longer showed [H972](bugs/H972-resume-fails-after-an-outage.md). It demands the same. | Not reviewed yet. |
-| `a_rebooted_replica_holds_up_its_volume_only_if_the_other_two_are_apart` | It tested the rule that caused [W1546](bugs/W1546-status-calls-held-volumes-served.md). Its successor demands the target's word, and the cases of W944 and W1546 check that word on real processes. |
+| `resume_fails_after_an_outage` | Its agent is down for 32 s, and not 17. The holder now bridges the first 15 s, so the old outage no longer showed [H972](bugs/H972-resume-fails-after-an-outage.md). It demands the same. | Model-reviewed: stricter, since its mark has gone. |
+| `a_rebooted_replica_holds_up_its_volume_only_if_the_other_two_are_apart` | It tested the rule that caused [W1546](bugs/W1546-status-calls-held-volumes-served.md). Its successor demands the target's word, and the cases of W944 and W1546 check that word on real processes. | Model-reviewed: as strict for the new rule. |
+
+## A second reading of the changes since 227ffba3
+
+The verdicts come from reading, and nothing was run. These three had an entry:
+
+| Test | What had changed | Now | Review |
+| --- | --- | --- | --- |
+| `the_authoritys_key_alone_plants_no_successor_in_a_member` | It called `Credentials::renew` with no sender, and a sound controller's successor looks just the same there. It was expected to fail. | `a_revoked_controller_at_a_controllers_address_plants_no_authority` sends the same successor to a real host and node, from a controller's address. | Model-reviewed: stricter, since it has no mark. |
+| `a_drain_ends_after_harm_in_a_seed_beyond_the_sweep`, and the wide model's wait for drains | The model repaired nothing, though a drain must wait for repair (H286). | It first demands, with no repair, that all that is undamaged has moved. Then it repairs, and demands the drain's end. | Model-reviewed: [weaker](#weaker-since-227ffba3). |
+| `an_abort_leaves_the_source_its_disks…`, in their set-up | They waited until the hostile claim was answered as committed. With no lock it is now refused unlogged. | They wait for either answer. What they demand afterwards is the same. | Model-reviewed: [weaker](#weaker-since-227ffba3). |
+
+These had none:
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| `guest/kubelet.sh`, and each second run with lost connections | Their agents have no privileges, and ask a helper. | Model-reviewed: as strict for the packaged agent. Of these scripts only `hypervisor.sh` still takes a privileged one through a lost connection. |
+| `guest/mapping.sh` and `detach.sh` | The first allows partitions, and has two more steps. The second wants more words in its warning. | Model-reviewed: stricter. |
+| `a_lost_etcd_is_founded_again…` | It is also refused once the founder has lost its data. | Model-reviewed: stricter. |
+| `a_reinstalled_node_keeps_its_rack_and_cores…` | Its nodes have a limit of room, which must be kept too. | Model-reviewed: stricter. |
+| `a_host_that_is_only_offered_a_volume_cannot_stop_it` | It has no mark, and its host also guesses a seal. | Model-reviewed: stricter. |
+| `many_questions_about_the_status_of_a_scattered_disk…` | Its files are in memory, where there is room. | Model-reviewed: as strict. It judges the agent, and not the disk. |
+| `a_vm_is_gone_only_without_a_volume…`, in `job.rs` | It asks which volumes are lost. The end of a job with none left is now tested only in `workers.rs`. | Model-reviewed: as strict for the new rule. |
+| The unit tests of `schedules.rs` | They have a file of their own, and each survey also writes the volumes' labels. | Model-reviewed: as strict. |
+| The first unit test in `host/src/machine.rs` | Its first start has no export. It had demanded that such an export be trusted, which is L1520. | Model-reviewed: as strict for the new rule. |
+| The tests of `check/`'s rule on flapping | They give orders in place of moves, and have more ways to fail. | Model-reviewed: stricter. |
+| `check/`'s decks of faults | They have `nothing` and `hover-at-full`, so a seed may deal another order. | Model-reviewed: as strict. |
+| The simulator's controller and wiretap | A lone disk is locked too, as in the product. A proof is no request of its own. | Model-reviewed: as strict. |
+| The simulator's judges of data | They count sectors from a window, which is the volume's start unless its size is odd. The rest of a last block must be zeros, and targets may not flap. | Model-reviewed: stricter. |
+| The store's tests of space | Five also run on XFS, where they allow 64 KiB for its own map. In memory their limits are the same. | Model-reviewed: stricter. |
+| The model of bases | It also runs at odd sizes, where it excuses a partial last extent (H1600). The old seeds have none. | Model-reviewed: stricter. |
+
+### Weaker since 227ffba3
+
+| Test | What it lets through | What would tighten it |
+| --- | --- | --- |
+| The case `replay_undoes_another_connections_write` | An overwrite that fails or is never answered passes, even in the control. The old bug is still caught. | Demand the answer in the control, and send the write again after the crash. |
+| `balancing_leaves_a_new_target_for_a_while…` | The old test saw every heir refused within the first 3 s. This one only asks `is_settled`, so it passes if the target ignores that. | Order a second handover within 3 s in a scenario. |
+| The wide model's wait for drains | After harm it repairs before a drain must end. What must move without repair is the product's own word, in `may_drain_any_of`. So a sound block that the store wrongly takes for damaged may be excused. | Take the damaged blocks from the model's own record of harm. |
+| `claim_the_second_disk`, in `hostile/grants.rs` | Every caller accepts a refusal as `Invalid`, though only a migration from version 19 lacks the lock. If the claim became invalid for another reason, they would test no claim in the log. | Demand `Committed` wherever there is a lock. |
+
+### The new marks of known bugs
+
+Model-reviewed: each mark's words come from the assertion about its bug, and none from its set-up. But these show less than their names say:
+
+| Bug | Its test |
+| --- | --- |
+| L908 | It has no mirror. It demands that a plain backup of a plain VM fail, so no fix could make it pass. |
+| L918, L921 | Neither has a dead writer. Each demands the refusal of what a sound run gives too, so it shows the argument and not the loss. |
+| H1151, L1147 | They have one body, with two unrelated etcds. Nothing rots, and no member is founded anew. A check of the clusters' ids would pass both and fix neither. |
+| T1322 | It may pass, and has never shown the stall. The same case also runs with no mark. |
+| H976 | It fails for its own reason. But its file is open only for reading, so it would still fail after a fix. |
+| W1565 | It has no marked test. The one that it names passes, and takes the fence for granted. |
