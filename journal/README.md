@@ -233,7 +233,7 @@ Every decision follows by area, and then [the evidence](#evidence) and [the bugs
 - [The figures of 0.2.0](release-figures.md): every run, beside two earlier versions, the floor and Ceph.
 - [Figures up to release 0.1.0](earlier-figures.md), with the runs on separate machines; and [a million IOPS](a-million.md).
 - [Where the time goes](where-the-time-goes.md) at full size, beside what the machines allow.
-- [Independent tests after 0.4.0](tests-after-0.4.0.md): what they found, which fixes they have tried, and their leads.
+- [Independent tests after 0.4.0](tests-after-0.4.0.md): what they found, which fixes they have tried, and their leads; and [again from 227ffba3 on](tests-at-227ffba3.md).
 - [Edge cases](edge-cases.md) that the guides leave out.
 - [Fresh readers](review.md): what those who wrote none of the code found in it.
 

@@ -8,7 +8,7 @@ An independent reader of 0.4.0's guides listed 25 promises that were stated more
 
 ## Decision
 
-A limit that breaks a promise is a bug, whether or not it can be fixed. Those with no known cure have [a table of their own](../docs/KNOWN-ISSUES.md#bugs-with-no-known-fix).
+A limit that breaks a promise is a bug, whether or not it can be fixed. Those with no known cure have [a table of their own](../docs/KNOWN-ISSUES.md#bugs-with-no-known-fix). Six left it when [their arguments fell](attacks-on-limits.md#eighteen-more-arguments).
 
 | | The weaker promise | Verdict |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+Fixed, unless the first machine has lost its data folder, or the other ran 0.4.0.
 
 ## Who found it
 

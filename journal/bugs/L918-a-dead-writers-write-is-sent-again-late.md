@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+Fixed, but for a resend that stalls after a lost connection.
 
 ## Who found it
 

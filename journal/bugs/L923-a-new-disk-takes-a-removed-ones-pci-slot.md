@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed from version 22.
+Fixed from version 22, until all slots have been used or the catalog is rebuilt.
 
 ## Who found it
 

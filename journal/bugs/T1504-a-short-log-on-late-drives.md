@@ -16,6 +16,10 @@ Every drive took 150 ms for each operation, with bandwidth to spare, and 40 disk
 
 Not traced. A log's length follows its node's spare room (`store/src/engine/limits.rs`). A short one is probably freed a slab at a time, each after several of write-back's round trips to the drive.
 
+## Fix
+
+None was tried.
+
 ## Tests
 
 `a_log_that_is_short_keeps_p4_on_drives_that_are_late` is marked. It waits for 14 s.

@@ -16,7 +16,9 @@ A QEMU zeroed 32 MiB at a limit of 1 MiB/s, and wrote 4 KiB into that range. The
 
 A write is not acknowledged before an earlier, unanswered one that it overlaps, since that one may be carried out again.
 
-## Why it stays
+## Fix
+
+Three were weighed:
 
 - **Answer early, and let a crash close the connection.** QEMU or the kernel then sends the zeroing again, which undoes the acknowledged write. That is [L1301](L1301-a-replay-undoes-another-connections-write.md).
 - **Answer early, and leave those bytes out of a replay.** That holds only while the connection lasts. It closes if the agent stays away for 15 s, or the holder dies too, and no agent can tell a resent zeroing from a new one.
@@ -24,6 +26,6 @@ A write is not acknowledged before an earlier, unanswered one that it overlaps, 
 
 None was built. File systems don't overlap their requests.
 
-## Test
+## Tests
 
 `a_guests_small_write_does_not_wait_for_all_of_a_slow_zeroing` is expected to fail.

@@ -23,7 +23,7 @@ Votes, heartbeats and a new target's first entry stood behind 4 MB of data in ea
 ## What is left
 
 On d5c917a0, five runs had 6.4, 7.1, 8.8, 9.0 and **12.0 s**. The last was on a busy machine, and was not traced. A write that dies with its target stands in the queue twice, so a queue of over 5 s can pass the limit.
-The case has no mark for that.
+The case has no mark for that, but a scenario has.
 
 ## What it cost
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, with no known fix.
+Open. [A review](../attacks-on-limits.md#eighteen-more-arguments) has named a costly cure, which has not been built.
 
 ## Who found it
 

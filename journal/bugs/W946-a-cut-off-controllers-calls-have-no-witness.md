@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, but for the calls of recovery. No fix is possible for those while they are to work in an outage.
+Fixed, but for the calls of recovery. [A review](../attacks-on-limits.md#eighteen-more-arguments) has named a cure for those, which has not been built.
 A controller that reaches no node has nowhere to record a call but its own machine, and a restore of that machine removes every trace.
 
 ## Who found it
