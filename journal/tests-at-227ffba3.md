@@ -10,7 +10,7 @@ All testers were models that had written none of the code. They shared one busy 
 | Clients and connectors | 200,000 requests through about 80 crashes of agents, with **no wrong sector.** Directed cases on real libvirt, QEMU and block devices | L1520, L1522, L1528, H1521 | L1524, W1523, W1526, W1527, T1525 |
 | The operator's tools | The earlier leads, six random runs of backups, and four of room and upgrades | L1540, W1544, H1543 | L1545, W1541, W1546, H1542 |
 
-The core's record was judged by earlier testers' checkers. It was held against these entries of the reviewers' list of 0.4.0's promises: B2 to B9, B11, B14, C1 to C7, C11 to C14, C17, C20, C22, A4, A6, A7, A10, P9, S2 to S4, and O9.
+The core's record was judged by earlier testers' checkers. It was held against these of [the promises](promises-of-0.2.0.md), as 0.4.0 states them: B2 to B9, B11, B14, C1 to C7, C11 to C14, C17, C20, C22, A4, A6, A7, A10, P9, S2 to S4, and O9.
 
 ### The operator's leads
 
