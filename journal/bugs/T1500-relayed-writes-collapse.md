@@ -33,7 +33,7 @@ No message is new, so older agents gain too.
 | No cut | 35; 4.9 | |
 
 Those disks were of 2 MiB, and were written through two connections. Since overlapping writes [wait for each other](L1301-a-replay-undoes-another-connections-write.md), the same load has 7.6 s with no cut, and 9.7 to 10.8 s with six.
-Each write in a chain of overlaps stands in the queue again. That is another cause, so the case here has larger disks.
+Each write in a chain of overlaps stands in the queue again. That is another cause, so the case here writes through one connection, and has 4.1 to 4.5 s where it had 15.3. With disks of 8 MiB and two connections it still had 8.3 and 10.1 s.
 
 ## What it cost
 

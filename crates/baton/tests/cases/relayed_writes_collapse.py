@@ -7,22 +7,25 @@ The drives are the limit of the load, and need about 3 s for all that the VMs ha
 
 import asyncio
 import contextlib
+import os
 import sys
 from asyncio import sleep
 
 from rigs.load import MIB, Vm, main
 
+# A write waits for any of the same bytes on another connection, which is not what this case is about.
+os.environ["ONE_CONNECTION"] = "1"
 LOAD = {"depth": 4, "iops": 0.1, "sizes": "262144:1", "read": 0, "trim": 0, "hot": 0, "follow": False}
 
 
 async def scenario(w):
-    await w.up(hosts=6, capacity="2G", fuse=True)
+    await w.up(hosts=6, capacity="700M", fuse=True)
     if "one" in sys.argv:
         cut, disks = ["h1"], [("h1", 28), ("h1", 28), ("h2", 12), ("h3", 12)]
     else:
         cut, disks = w.hosts, [(host, 16) for host in w.hosts]
     vms = await asyncio.gather(
-        *[Vm().create(w, f"v{i}", count, 8 * MIB, host=h, target="n1", **LOAD) for i, (h, count) in enumerate(disks)]
+        *[Vm().create(w, f"v{i}", count, 2 * MIB, host=h, target="n1", **LOAD) for i, (h, count) in enumerate(disks)]
     )
     w.tell(w.nodes, {"volatile": False, "rate": 40e6, "flush": 0.001})
     with contextlib.nullcontext() if "control" in sys.argv else w.cut("n1", cut):

@@ -138,6 +138,7 @@ impl Vm {
     }
 }
 fn main() {
+    let connections = if std::env::var_os("ONE_CONNECTION").is_some() { 1 } else { 2 };
     let a: Vec<u64> = std::env::args().skip(1).map(|x| x.parse().unwrap()).collect();
     let (nd, units) = (a[0] as usize, (a[1] / a[2]) as u32);
     let mut vm = Vm { unit: a[2] as usize, units, tag: a[3].wrapping_mul(K) >> 10, disks: vec![vec![Unit::default(); units as usize]; nd],
@@ -189,7 +190,7 @@ fn main() {
                 p.due = p.due.max(t - 500_000_000);
                 loop {
                     let flying: usize = p.conns.iter().map(|c| c.reqs.len()).sum();
-                    let pick = vm.r() as usize % 2; let c = &mut p.conns[pick];
+                    let pick = vm.r() as usize % connections; let c = &mut p.conns[pick];
                     if c.sock.is_none() || t < p.rest || c.out.len() - c.sent > 64 << 20 { break }
                     if !p.todo.is_empty() && flying < 6 { let (at, n) = p.todo.pop().unwrap(); vm.submit(c, x.number, d, x.sweeping, at, n, true, x.snap.is_some()); continue }
                     if x.mode == 0 || flying >= vm.depth { break }
