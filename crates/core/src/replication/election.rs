@@ -13,7 +13,7 @@ use baton_proto::health::{Diagnosis, Symptom, Verdict};
 use baton_proto::limits::{HEARTBEAT_INTERVAL, SILENCE};
 use baton_proto::peer::{Body, Envelope, Health, Round, Space, VoteRequest};
 use baton_proto::planted::Bug;
-use baton_proto::{Epoch, Member, MemberRole, ReplicaId, ShardId, Stamp, Time, VolumeId};
+use baton_proto::{Epoch, MemberRole, ReplicaId, ShardId, Stamp, Time, VolumeId};
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
@@ -552,15 +552,14 @@ impl Election {
         self.repeat_at = cx.now + LASTING / 2;
     }
 
-    /// Whether the chooser would have this replica, of those that could replace the last target.
+    /// Whether the chooser would have this replica, of the voters that are in touch.
     fn is_favourite(cx: &Context, group: &Group) -> bool {
-        let is_old = |it: &Member| it.id != group.me && group.tenures.is_on(it.shard.node);
-        let voters = group.members.iter().filter(|it| it.is_voter() && !is_old(it));
+        let voters = group.members.iter().filter(|it| it.is_voter());
         let candidates = SmallVec::<[_; 4]>::from_iter(voters.filter_map(|it| {
             let lot = lot(group.volume, it.id, group.log().last());
             Some(Candidate { lot, ..group.candidate(cx, it)? })
         }));
-        chooser::favourite(cx.now, &group.tenures, &candidates) == Some(group.me)
+        chooser::is_favourite(cx.now, &group.tenures, group.me, &candidates)
     }
 
     fn should_stand(&self, cx: &Context, group: &Group) -> bool {

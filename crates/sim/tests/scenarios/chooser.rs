@@ -104,6 +104,21 @@ fn a_failover_avoids_a_drained_node_but_never_waits_for_another() {
     }
 }
 
+/// T1642.
+#[test]
+fn a_restarted_target_wins_against_a_drained_node() {
+    tell_in(&many_volumes(), |world| {
+        rest(world)?;
+        world.mark_drained(&[1]);
+        world.inflict(Fault::Kill(2), FOREVER);
+        world.run_for(ms(500))?;
+        world.inflict(Fault::Kill(TARGET), ms(500));
+        world.run_for(ms(3000))?;
+        assert_eq!(spread(world)?, [VOLUMES, 0, 0]);
+        Ok(())
+    });
+}
+
 #[test]
 fn drains_in_turn_return_no_target_while_a_third_node_can_have_it() {
     tell_in(&many_volumes(), |world| {

@@ -1,4 +1,4 @@
-//! The one chooser of targets. Every handover asks [`successor`], and every election [`favourite`].
+//! The one chooser of targets. Every handover asks [`successor`], and every election [`is_favourite`].
 //!
 //! Both are pure, and go by one order of the [`Candidate`]s. The worst flaw comes first:
 //!
@@ -105,11 +105,6 @@ impl Tenures {
         self.past = [Some((old, now)), earlier];
     }
 
-    /// Whether the last target that was heard is on this node.
-    pub fn is_on(&self, node: NodeId) -> bool {
-        self.present == Some(node)
-    }
-
     /// Whether the present target has been that for long enough to be offered for balancing.
     pub fn is_settled(&self, now: Time) -> bool {
         self.past[0].is_none_or(|(_, left_at)| now - left_at >= TENURE_MIN)
@@ -204,9 +199,19 @@ pub fn successor(
         .map(|it| it.id)
 }
 
-/// The replica that should win an election, if its log is as long as any.
-pub fn favourite(now: Time, tenures: &Tenures, candidates: &[Candidate]) -> Option<ReplicaId> {
-    candidates.iter().min_by_key(|it| tenures.rank(now, it, candidates)).map(|it| it.id)
+/// Whether this replica should win an election, if its log is as long as any.
+///
+/// The last target may be in touch and yet not stand. So it counts only if it has fewer flaws, or else the
+/// others would tie whenever the lot fell on it.
+pub fn is_favourite(now: Time, tenures: &Tenures, me: ReplicaId, all: &[Candidate]) -> bool {
+    let own_flaws = all.iter().find(|it| it.id == me).map(|it| tenures.flaws(now, it));
+    let counts = |it: &&Candidate| {
+        it.id == me
+            || tenures.present != Some(it.shard.node)
+            || Some(tenures.flaws(now, it)) < own_flaws
+    };
+    let best = all.iter().filter(counts).min_by_key(|it| tenures.rank(now, it, all));
+    best.is_some_and(|it| it.id == me)
 }
 
 #[cfg(test)]

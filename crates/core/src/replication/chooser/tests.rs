@@ -37,6 +37,11 @@ fn choice(reason: Reason, tenures: &Tenures, candidates: [Candidate; 2]) -> Opti
     successor(Time(0), reason, tenures, &candidates).map(|it| it.0)
 }
 
+/// The last that takes itself for that.
+fn favourite(now: Time, tenures: &Tenures, all: &[Candidate]) -> Option<ReplicaId> {
+    all.iter().rev().map(|it| it.id).find(|&it| is_favourite(now, tenures, it, all))
+}
+
 fn drain(waited: Duration) -> Reason {
     Reason::Drain { waited, is_fit: true }
 }
@@ -71,6 +76,15 @@ fn no_handover_or_election_prefers_a_flawed_replica_to_a_sound_one() {
             assert_eq!(choice(reason, &after(&[0]), [on(1), on(2)]), Some(2));
         }
         assert_eq!(favourite(Time(0), &tenures, &[on(1), it]), Some(ReplicaId(1)), "{it:?}");
+    }
+}
+
+/// T1642.
+#[test]
+fn no_flawed_replica_ties_with_a_sound_last_target() {
+    for (it, tenures) in flawed() {
+        let claims = [0, 2].map(|id| is_favourite(Time(0), &tenures, ReplicaId(id), &[on(0), it]));
+        assert_eq!(claims, [true, false], "{it:?}");
     }
 }
 
