@@ -166,11 +166,10 @@ fn a_target_that_could_do_without_its_full_link_leaves_it_once_to_those_that_can
     );
 }
 
-/// T1503. Only what it sends is held up, and TCP's round trip shows nothing of that.
+/// T1503. Only what it sends is held up, and neither TCP's round trip nor any peer's writes show that.
 #[test]
 fn targets_leave_a_node_whose_outgoing_link_is_narrow() -> Verdict {
-    let vms = (0..12).map(|vm| vec![[0, 1, 2].map(|node| (vm + node) % 3)]).collect();
-    let shape = Shape { nodes: 3, vms, ..shape() };
+    let shape = Shape { nodes: 3, vms: vec![vec![[NARROW, 1, 2]]; 4], ..shape() };
     let mut world = World::with_store(Dice::new(1), &shape, &Config::default(), Trace::default())?;
     world.wait_until_attached()?;
     for step in 0..100 {
@@ -180,7 +179,7 @@ fn targets_leave_a_node_whose_outgoing_link_is_narrow() -> Verdict {
         world.volumes().into_iter().for_each(|volume| world.offer(Verb::Write, volume, 0..512));
         world.run_for(ms(100))?;
     }
-    assert_eq!(changes(&world), [1, 0, 0].repeat(4));
+    assert_eq!(changes(&world), [1; 4]);
     assert_stall(&mut world, ms(3000));
     Ok(())
 }
