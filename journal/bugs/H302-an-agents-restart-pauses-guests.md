@@ -17,6 +17,7 @@ A guest is still paused if its agent is away for longer, is stopped by systemd, 
 ## Tests
 
 `a_guest_runs_through_restarts_of_its_agents_amid_a_failover_and_a_held_migration`. `a_guest_is_not_paused_by_a_crash_of_its_agent`, and those in `host_agent/crashes.rs`.
+`a_guest_is_not_paused_when_its_agent_is_killed_with_its_holder` is expected to fail.
 
 ## What a tester of the fix found
 

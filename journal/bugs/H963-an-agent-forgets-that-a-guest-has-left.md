@@ -41,3 +41,4 @@ The cases [`restart_forgets_the_hooks_note`](../../crates/baton/tests/cases/rest
 - `an_agent_that_knows_of_earlier_writes_keeps_each_note_until_another_guest_stops`
 - `a_guest_that_libvirt_stops_twice_has_migrated_at_the_time_of_that_line`
 - `a_handover_is_no_break_in_the_watch`
+- `so_does_one_whose_libvirt_has_no_hook`, which is expected to fail

@@ -138,7 +138,17 @@ fn the_end_of_a_guest_that_never_left_finishes_no_migration() {
 /// T45. To the agent, it is as if libvirt had restarted.
 #[test]
 fn a_guest_writes_though_libvirt_forgot_it_while_its_agent_had_no_connection() {
-    let (scene, h1, h2) = Scene::on(Hypervisor::hooked, FrontEnd::Nbd);
+    leave_unwatched(Hypervisor::hooked);
+}
+
+#[test]
+fn so_does_one_whose_libvirt_has_no_hook() {
+    baton_known_bug::known_bug!("H963" fails with "its writes are still held");
+    leave_unwatched(Hypervisor::start);
+}
+
+fn leave_unwatched(start: fn(&super::Guest, &'static str, u8) -> Hypervisor) {
+    let (scene, h1, h2) = Scene::on(start, FrontEnd::Nbd);
     let folder = scene.runtime.path().join("libvirt");
     fs::create_dir(&folder).unwrap();
     let listener = UnixListener::bind(folder.join("libvirt-sock")).unwrap();
