@@ -134,6 +134,16 @@ cases! {
     #[ignore = "needs QEMU 10"] paused_guest_is_saved_and_then_refused {}
     #[ignore = "slow"] two_machines_share_a_generation {}
     superseded_attachment_passes_for_well {}
+    #[ignore = "slow"] replay_undoes_a_write_past_a_held_answer { known_bug!("L1680" fails with "has landed twice"); }
+    #[ignore = "slow"] detach_drops_writes_as_the_helper_dies { known_bug!("L1682" fails with "buffered writes"); }
+    #[ignore = "slow"] last_backup_hides_a_lost_disk { known_bug!("W1661" fails with "without its data disk"); }
+    rebuild_after_a_handover_stops_a_standby { known_bug!("H1660" fails with "neither updated nor promoted"); }
+    killed_follower_wedges_a_standby { known_bug!("H1662" fails with "applies no backup"); }
+    #[ignore = "slow"] full_bucket_frees_nothing { known_bug!("H1664" fails with "none of its space is freed"); }
+    #[ignore = "slow"] old_worker_fails_a_last_backup { known_bug!("H1665" fails with "fails every 15 s"); }
+    guarded_drain_cannot_be_repeated { known_bug!("W1663" fails with "drain gets 409" | "undoes the later undrain"); }
+    #[ignore = "slow"] rollback_breaks_a_memory_hot_plug { known_bug!("H1681" fails with "closed the guest"); }
+    #[ignore = "slow"] rollback_stops_a_kubelets_agent { known_bug!("H1683" fails with "must run as root"); }
 }
 
 #[test]
