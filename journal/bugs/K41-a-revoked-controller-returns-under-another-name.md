@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, at every version that is served.
+Fixed, once version 22 is finalised.
 
 ## Who found it
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, in each member that has heard of the revocation from a controller.
+Fixed once version 22 is finalised, in each member that has heard of the revocation from a controller.
 
 ## Who found it
 

@@ -1,25 +1,33 @@
-# T1640: an upgrade from 0.4.0 shuts out a running member
+# T1640: a rolling upgrade shuts out a running member
 
 ## Status
 
-Open. It came with the fix of [K41](K41-a-revoked-controller-returns-under-another-name.md), and is in no release.
+Fixed. No release had it.
 
 ## Who found it
 
-An independent tester, trying to break that fix.
+An independent tester, on real processes.
 
 ## How it showed
 
-Under 0.4.0 a controller had been revoked, and a host mended with `cert issue`. Once two nodes of three were upgraded, its VM's I/O stopped. It did so too if that revocation was in advance, and the authority had since been replaced.
+On 0.4.0 a controller had been revoked, and a host mended with `cert issue`. Its VM stalled once two nodes of three were upgraded. The host's log wrongly said that its key had been replaced.
 
 ## Cause
 
-Members with other keys are looked for only at the revocation, and an upgrade begins to enforce the roster with no such check. 0.4.0 leaves a controller that was revoked in advance looking as if it might hold the authority's key, even after a replacement (`proto/src/roster.rs`).
+Each upgraded member began to [admit only listed keys](../listed-keys.md) at once. Only a revocation checked whom that would shut out.
 
 ## Fix
 
-None was built. The roster could bind only from version 22, and finalising be refused while a member runs with another key. The changelog has an upgrade step meanwhile.
+The list binds only once version 22 is finalised. Finalising is refused while a member runs with a key that it would shut out, and names the member and the way on.
+Each gateway tells its peers of such members, as text among its reasons for turning members away, since version 21 has no other message for it.
+
+No member is told any more that an unlisted key has been replaced. At version 22 it is told the true reason.
+
+## What it cost
+
+K41 and K42 last until the upgrade is finalised. Where a revoked controller may have the authority's key, finalising takes 3 s longer, for the gateways to report.
+A member that is away, and named in `--without`, can't be checked. It is refused when it returns with such a key, until it joins again.
 
 ## Tests
 
-None yet. Only the tester's script shows it.
+`a_key_that_never_joined_serves_through_an_upgrade_and_holds_up_its_finalising`.

@@ -1,25 +1,29 @@
-# T1641: after a controller's rollback, an upgraded host refuses each node that joins
+# T1641: after a controller's rollback, an upgraded host refuses every node that joins
 
 ## Status
 
-Open. It came with the fix of [K41](K41-a-revoked-controller-returns-under-another-name.md), and is in no release.
+Fixed. No release had it.
 
 ## Who found it
 
-An independent tester, trying to break that fix.
+An independent tester, on real processes.
 
 ## How it showed
 
-A controller had been revoked in advance. The working controller and a host were upgraded, and the controller was rolled back. Two nodes then joined again, and the host refused both. When the third stopped, I/O stalled beside two sound replicas.
+A controller had been revoked. The other was upgraded with a host, and rolled back. Two nodes then joined again, and the host's VM stalled when the third stopped.
 
 ## Cause
 
-The host has saved the whole roster, and enforces it (`net/src/endpoint/allowlist.rs`). No controller or node of 0.4.0 sends it a later one.
+The host enforced [the list of keys](../listed-keys.md) that it had saved, and a controller of 0.4.0 sends hosts no later one.
 
 ## Fix
 
-None was built. The roster could bind only once no rollback is left.
+The list binds only once version 22 is finalised, when no rollback is left.
+
+## What it cost
+
+As for [T1640](T1640-an-upgrade-shuts-out-a-member.md).
 
 ## Tests
 
-None yet. Only the tester's script shows it.
+`an_upgraded_host_admits_the_nodes_that_join_after_the_controllers_are_rolled_back`.

@@ -198,7 +198,8 @@ impl Certificates {
         }
         if !is_repeat && role == Role::Control {
             let unlisted = self.keys.issuer.with_other_keys();
-            if !unlisted.is_empty() && !revocation.accept_data_loss {
+            let binds = self.versions.in_force() >= baton_proto::Version::UNLISTED_KEYS;
+            if binds && !unlisted.is_empty() && !revocation.accept_data_loss {
                 return Err(Failure::RevokesUnlisted(list(&unlisted)));
             }
             let trust = self.keys.signer.read(&mut transaction).await?.trust;

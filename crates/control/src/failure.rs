@@ -294,6 +294,12 @@ pub enum Failure {
     )]
     RevokesUnlisted(String),
     #[error(
+        "a revoked controller may have the authority's key, so finalising would shut out every key that \
+         has not joined, as that of {0}: first `baton invite --again`, join and restart each, or revoke \
+         it if it is an intruder"
+    )]
+    FinalisesUnlisted(String),
+    #[error(
         "{0} has connected with another key than it last joined with: start the machine that \
          joined, or `baton invite --again` the one that runs"
     )]
@@ -525,7 +531,9 @@ impl Failure {
             | NotIn(..) | RevokesStranger(_) | NeverInvited(_) => Code::NotFound,
             Exists(..) | HasJoined(_) => Code::Exists,
             LoneController | Uncertified(_) | OtherKey(_) | EarlierKey(_) | Replacing(_)
-            | Unreplaced(_) | Unlisted(_) | RevokesUnlisted(_) => Code::Conflict,
+            | Unreplaced(_) | Unlisted(_) | RevokesUnlisted(_) | FinalisesUnlisted(_) => {
+                Code::Conflict
+            }
             NoAuthority(_) | Pki(_) | AbsentNodes(_) | StuckNodes(_) | UnreadableNodes(_) => {
                 Code::Unavailable
             }

@@ -84,7 +84,7 @@ impl Version {
     pub const STANDBY_SETTINGS: Self = Self(22);
     /// An attachment remembers the slots of the disks that have left it.
     pub const USED_SLOTS: Self = Self(22);
-    /// A member can be told that the roster does not list its key.
+    /// Members admit only listed keys while a revoked controller has the authority's key.
     pub const UNLISTED_KEYS: Self = Self(22);
     /// A row of the index counts as less than a unit while memory is ample.
     pub const ROW_PRICES: Self = Self(22);

@@ -5,6 +5,7 @@ mod estate;
 mod fetches;
 mod histories;
 mod holds;
+mod listed_keys;
 mod members;
 pub mod standbys;
 mod waiting;

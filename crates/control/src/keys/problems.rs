@@ -87,7 +87,11 @@ pub fn problems<'a>(
     for failure in failures.take(NAMED_MAX) {
         let advice = match failure {
             Failure::EarlierKey(_) => "It counts as before until then.",
-            Failure::Unlisted(_) => "It is refused until then, or until the authority is replaced.",
+            Failure::Unlisted(_) => {
+                "It is refused until then, or until the authority is replaced. If this controller \
+                 has been restored, and refuses every node, stop it, empty its catalog, delete \
+                 allowlist.json in its `credentials`, start it, and run `baton catalog rebuild`."
+            }
             Failure::Unconfirmed => "The old authority is accepted until then.",
             _ => "Its certificate is not renewed until then.",
         };

@@ -12,6 +12,7 @@ use baton_api::{self as api, Problem, Severity};
 use baton_daemon::ClusterVersion;
 use baton_proto::gateway::Gossip;
 use baton_proto::limits::REPORT_INTERVAL;
+use baton_proto::roster::Roster;
 use baton_proto::{Build, ControlId, Identity, Role, UnknownVersion, Version};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -59,6 +60,8 @@ struct Heard {
     controllers: Vec<String>,
     /// The later of the catalog's version and the label's.
     stored: u8,
+    /// Why machines here keep the upgrade from being finalised.
+    objections: Vec<String>,
 }
 
 impl Versions {
@@ -159,6 +162,8 @@ impl Versions {
                 return Err(Failure::OlderMembers(version, who));
             } else if let Some(who) = name_some(&members, |it| it.is_none()) {
                 return Err(Failure::AbsentMembers(who));
+            } else if version >= Version::UNLISTED_KEYS && self.would_list_keys() {
+                self.check_keys(members).await?;
             }
             transaction.put(&Format(version));
             transaction.commit().await?;
@@ -166,6 +171,31 @@ impl Versions {
         // Every member knows it, and so does this build.
         let _ = self.cluster.raise(version);
         Ok(self.show())
+    }
+
+    /// Whether members would begin to admit only listed keys, if the upgrade were finalised.
+    fn would_list_keys(&self) -> bool {
+        self.in_force() < Version::UNLISTED_KEYS && {
+            let members = self.fleet.roster().entries();
+            Roster { members, ..Roster::default() }.key_holders().next().is_some()
+        }
+    }
+
+    /// Takes the machines here whose keys have not joined. Returns what to tell the peers of them.
+    pub fn note_other_keys(&self, mut members: Vec<String>) -> Vec<String> {
+        members.truncate(if !members.is_empty() && self.would_list_keys() { NAMED_MAX } else { 0 });
+        let objections = Vec::from_iter(members.into_iter().map(objection));
+        self.heard.lock().objections.clone_from(&objections);
+        objections
+    }
+
+    async fn check_keys(&self, mut members: Members) -> Result<()> {
+        // A gateway takes a moment to judge a member that has just connected, and to tell its peers.
+        sleep(LIST_LIFE).await;
+        let mut objections = self.fleet.turned_away();
+        objections.extend(self.heard.lock().objections.iter().cloned());
+        members.retain(|member, _| objections.contains(&objection(member.to_string())));
+        name_some(&members, |_| true).map_or(Ok(()), |who| Err(Failure::FinalisesUnlisted(who)))
     }
 
     pub fn check_names(&self, names: &[String]) -> Result<()> {
@@ -304,6 +334,11 @@ impl Versions {
         members.retain(|member, _| !roster.revoked.contains(member));
         members
     }
+}
+
+/// It goes to the peers as text, since version 21 has no other message that could carry it.
+fn objection(member: String) -> String {
+    Failure::FinalisesUnlisted(member).to_string()
 }
 
 /// Such as `node n1, host h3`.

@@ -201,6 +201,7 @@ impl Reception {
             tokio::time::sleep(REPORT_INTERVAL).await;
             fleet.note_silences();
             let (latencies, mut turned_away) = (waits.digest(), fleet.turned_away_here());
+            turned_away.extend(self.versions.note_other_keys(self.keys.issuer.with_other_keys()));
             turned_away.extend(blocked_log(&self.links.credentials().identity().name));
             links.gossip(&Gossip::Digest { latencies, stalled: waits.stalled_here(), turned_away });
             let paused = self.paused_guests.here();

@@ -335,7 +335,7 @@ impl Endpoint {
             Fault::Refusing(Refusal::Unlisted)
                 if self.version.spoken() < Version::UNLISTED_KEYS =>
             {
-                Some(Refusal::ReplacedKey)
+                None
             }
             Fault::Refusing(refusal) => Some(*refusal),
             Fault::Version(_) => Some(Refusal::Version),

@@ -4,6 +4,9 @@
 //! roster lists are admitted, until the authority has been replaced. That holds for gateways too, which
 //! alone can give a member a roster or a new authority.
 //!
+//! Nothing binds before version 22 is finalised. Earlier releases admit unlisted keys, and keep no host's
+//! list up to date.
+//!
 //! A member that has been away may lack the keys of those who have joined since. So whoever refuses a key
 //! asks a listed node for its roster, and admits the keys of that one too.
 
@@ -36,6 +39,8 @@ pub(super) struct Allowlist {
     /// The directory's, when this was last reviewed.
     told: Option<Header>,
     rosters_wanted: u64,
+    /// Whether the cluster's version let the list bind, when this was last reviewed.
+    may_bind: bool,
     /// `None` while any certificate of the authority will do.
     listed: Option<Listed>,
     asked_at: Option<Time>,
@@ -116,9 +121,16 @@ impl Endpoint {
         }
     }
 
+    pub(super) fn follow_finalisation(&mut self) {
+        if self.allowlist.may_bind != self.version.lists_keys() {
+            self.review_shut_out();
+        }
+    }
+
     /// Works out the list afresh, and returns whether it has changed.
     pub(super) fn review_allowlist(&mut self) -> bool {
-        let listed = self.make_allowlist();
+        self.allowlist.may_bind = self.version.lists_keys();
+        let listed = self.allowlist.may_bind.then(|| self.make_allowlist()).flatten();
         let has_changed = listed != self.allowlist.listed;
         self.allowlist.listed = listed;
         has_changed

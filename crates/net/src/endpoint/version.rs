@@ -32,6 +32,12 @@ impl Following {
         self.cluster.spoken()
     }
 
+    /// Whether the roster's list of keys may bind. It does in an endpoint that can't tell the version.
+    pub fn lists_keys(&self) -> bool {
+        let is_unknown = self.shown.is_none() || self.cluster.get() == Version::NONE;
+        is_unknown || self.spoken() >= Version::UNLISTED_KEYS
+    }
+
     /// Whether the controllers have yet to be told of it.
     pub fn has_risen(&self) -> bool {
         self.shown.is_some_and(|shown| shown != self.cluster.recorded())

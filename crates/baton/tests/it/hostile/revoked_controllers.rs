@@ -253,3 +253,55 @@ fn a_controller_is_not_revoked_unawares_while_a_member_runs_with_a_key_that_neve
     cluster.baton("cert revoke control c2 --in-advance --accept-data-loss").ok();
     wait_until("it was refused", || refusals(&cluster, "c1", "host h2") > 0);
 }
+
+/// T1643.
+#[test]
+fn a_restored_controller_that_lists_none_of_the_nodes_names_a_way_out_that_works() {
+    let cluster = TestCluster::start();
+    let volume = victim(&cluster);
+    revoke_a_controller(&cluster);
+    let (controller, backup) = (cluster.process("c1"), cluster.dir().join("backup"));
+    let folders = [controller.entry().data, credentials(&cluster, "c1")];
+    let copy = |from: &Path, to: &Path| {
+        assert!(
+            std::process::Command::new("cp")
+                .arg("-aT")
+                .args([from, to])
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    controller.kill().unwrap();
+    fs::create_dir(&backup).unwrap();
+    let saved = ["data", "credentials"].map(|it| backup.join(it));
+    folders.iter().zip(&saved).for_each(|(folder, saved)| copy(folder, saved));
+    cluster.revive("c1");
+    for node in ["n1", "n2", "n3"] {
+        wait_until_all_are_connected(&cluster);
+        cluster.process(node).kill().unwrap();
+        fs::remove_dir_all(credentials(&cluster, node)).unwrap();
+        fs::create_dir(credentials(&cluster, node)).unwrap();
+        join_again_in_place(&cluster, node);
+        cluster.revive(node);
+        cluster.api.wait_healthy("disk");
+    }
+    controller.kill().unwrap();
+    for (folder, saved) in folders.iter().zip(&saved) {
+        fs::remove_dir_all(folder).unwrap();
+        copy(saved, folder);
+    }
+    controller.start().unwrap();
+    wait_until("the way out was named", || {
+        cluster.api.send("GET", "status", "").body.to_string().contains("delete allowlist.json")
+    });
+
+    controller.kill().unwrap();
+    controller.empty_data().unwrap();
+    fs::remove_file(folders[1].join("allowlist.json")).unwrap();
+    cluster.revive("c1");
+    rebuild(&cluster);
+    wait_until_all_are_connected(&cluster);
+    assert_eq!(cluster.api.volume("disk").id, volume.id);
+    assert_refused(&cluster, (Role::Host, "h9"), "c1");
+}
