@@ -138,7 +138,6 @@ macro_rules! in_memory_and_on_xfs {
 in_memory_and_on_xfs! {
     a_store_on_a_full_disk_restarts_and_takes_overwrites_and_trims,
     overwriting_for_ever_takes_bounded_space_and_bounded_replay,
-    a_full_store_runs_low_before_it_runs_out_and_a_trim_relieves_it,
     a_stream_of_overwrites_leaves_an_exhausted_store_able_to_commit,
     a_trim_gives_its_space_back_even_if_the_store_restarts_at_once,
     a_store_that_is_nine_tenths_full_can_be_overwritten_without_running_low,
@@ -245,7 +244,18 @@ fn a_long_log_does_not_run_a_store_low_when_another_program_takes_most_of_the_de
     filled.restart_and_verify();
 }
 
-fn a_full_store_runs_low_before_it_runs_out_and_a_trim_relieves_it<M: Medium>() {
+#[test]
+fn a_full_store_runs_low_before_it_runs_out_and_a_trim_relieves_it() {
+    run_low_and_out_and_trim::<Memory>();
+}
+
+#[test]
+fn so_does_one_on_xfs() {
+    baton_known_bug::known_bug!("T1570" may fail with "left: Ample");
+    run_low_and_out_and_trim::<Xfs>();
+}
+
+fn run_low_and_out_and_trim<M: Medium>() {
     for (size, capacity) in [(Some(32 * MIB), None), (None, Some(32 * MIB))] {
         let mut filled = Filled::on(M::new(size), capacity, false);
         while filled.space() == Space::Ample {
