@@ -1831,6 +1831,7 @@ These had none:
 | The simulator's judges of data | They count sectors from a window, which is the volume's start unless its size is odd. The rest of a last block must be zeros, and targets may not flap. | Model-reviewed: stricter. |
 | The store's tests of space | Five also run on XFS, where they allow 64 KiB for its own map. In memory their limits are the same. | Model-reviewed: stricter. |
 | The model of bases | It also runs at odd sizes, where it excuses a partial last extent (H1600). The old seeds have none. | Model-reviewed: stricter. |
+| `targets_leave_a_node_whose_outgoing_link_is_narrow` | Its four volumes all have their targets on the narrow node, so that no peer's writes show the link. | Model-reviewed: stricter about leaving. It no longer checks that eight other targets stay. |
 
 ### Weaker since 227ffba3
 
@@ -1840,10 +1841,12 @@ These had none:
 | `balancing_leaves_a_new_target_for_a_while…` | The old test saw every heir refused within the first 3 s. This one only asks `is_settled`, so it passes if the target ignores that. | Order a second handover within 3 s in a scenario. |
 | The wide model's wait for drains | After harm it repairs before a drain must end. What must move without repair is the product's own word, in `may_drain_any_of`. So a sound block that the store wrongly takes for damaged may be excused. | Take the damaged blocks from the model's own record of harm. |
 | `claim_the_second_disk`, in `hostile/grants.rs` | Every caller accepts a refusal as `Invalid`, though only a migration from version 19 lacks the lock. If the claim became invalid for another reason, they would test no claim in the log. | Demand `Committed` wherever there is a lock. |
+| The case `relayed_writes_collapse` | Its load was changed twice after it missed or neared 10 s: to larger disks, and then to one connection. It still shows T1500. But the first load, of two connections, takes 9.7 to 10.8 s since L1301's fix, which breaks P4, and no test has it. | Keep that load as a case, marked with a bug of its own. |
+| `so_does_one_on_xfs`, in the store's `space.rs` | It failed now and then, and has the mark of a race, T1570. So it may pass or fail. The test in memory, which is the older one, has no mark. | Find the cause. |
 
 ### The new marks of known bugs
 
-Model-reviewed: each mark's words come from the assertion about its bug, and none from its set-up. But these show less than their names say:
+Model-reviewed: each mark's words come from the assertion about its bug, and none from its set-up. The scripts of the newly marked cases were not read. These show less than their names say:
 
 | Bug | Its test |
 | --- | --- |
@@ -1852,4 +1855,5 @@ Model-reviewed: each mark's words come from the assertion about its bug, and non
 | H1151, L1147 | They have one body, with two unrelated etcds. Nothing rots, and no member is founded anew. A check of the clusters' ids would pass both and fix neither. |
 | T1322 | It may pass, and has never shown the stall. The same case also runs with no mark. |
 | H976 | It fails for its own reason. But its file is open only for reading, so it would still fail after a fix. |
+| T1570 | Its words, "left: Ample", fit two assertions: that the store runs low, and that it becomes scarce. |
 | W1565 | It has no marked test. The one that it names passes, and takes the fence for granted. |
