@@ -1841,7 +1841,7 @@ These had none:
 | `balancing_leaves_a_new_target_for_a_while…` | The old test saw every heir refused within the first 3 s. This one only asks `is_settled`, so it passes if the target ignores that. | Order a second handover within 3 s in a scenario. |
 | The wide model's wait for drains | After harm it repairs before a drain must end. What must move without repair is the product's own word, in `may_drain_any_of`. So a sound block that the store wrongly takes for damaged may be excused. | Take the damaged blocks from the model's own record of harm. |
 | `claim_the_second_disk`, in `hostile/grants.rs` | Every caller accepts a refusal as `Invalid`, though only a migration from version 19 lacks the lock. If the claim became invalid for another reason, they would test no claim in the log. | Demand `Committed` wherever there is a lock. |
-| The case `relayed_writes_collapse` | Its load was changed twice after it missed or neared 10 s: to larger disks, and then to one connection. It still shows T1500. But the first load, of two connections, takes 9.7 to 10.8 s since L1301's fix, which breaks P4, and no test has it. | Keep that load as a case, marked with a bug of its own. |
+| The case `relayed_writes_collapse` | Its load was changed twice after it missed or neared 10 s: to larger disks, and then to one connection. It still shows T1500. But the first load, of two connections, takes 9.7 to 10.8 s since L1301's fix, which breaks P4, and no test has it. | Keep that load as a case, marked as [T1620](bugs/T1620-overlapping-writes-multiply-the-wait.md). |
 | `so_does_one_on_xfs`, in the store's `space.rs` | It failed now and then, and has the mark of a race, T1570. So it may pass or fail. The test in memory, which is the older one, has no mark. | Find the cause. |
 
 ### The new marks of known bugs
