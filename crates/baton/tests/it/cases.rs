@@ -144,6 +144,7 @@ cases! {
     guarded_drain_cannot_be_repeated { known_bug!("W1663" fails with "drain gets 409" | "undoes the later undrain"); }
     #[ignore = "slow"] rollback_breaks_a_memory_hot_plug { known_bug!("H1681" fails with "closed the guest"); }
     #[ignore = "slow"] rollback_stops_a_kubelets_agent { known_bug!("H1683" fails with "must run as root"); }
+    #[ignore = "slow"] overlapping_writes_multiply_the_wait { known_bug!("T1620" fails with "with a majority in reach"); }
 }
 
 #[test]
