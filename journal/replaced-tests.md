@@ -1857,3 +1857,9 @@ Model-reviewed: each mark's words come from the assertion about its bug, and non
 | H976 | It fails for its own reason. But its file is open only for reading, so it would still fail after a fix. |
 | T1570 | Its words, "left: Ample", fit two assertions: that the store runs low, and that it becomes scarce. |
 | W1565 | It has no marked test. The one that it names passes, and takes the fence for granted. |
+
+## A replay's second connection
+
+| Test | What it does now | Review |
+| --- | --- | --- |
+| The cases `replay_undoes_…` (two) | The second reader found that a failed or unanswered overwrite passed. It must now succeed, unless a crash has closed its connection. | Not yet reviewed. |

@@ -53,6 +53,7 @@ for _ in range(300):
 time.sleep(2)
 got = Disk(uri).read(0, 4096)[0]
 say(repr(q.said()[-160:]), "block 0 has", got)
+must(answers == [0] or (not answers and not CONTROL), f"the overwrite got {answers}")
 if answers == [0] and got != 2:
     wrong(f"block 0 read as 1, 3, then 2 (acknowledged), and now {got}: one write has landed twice")
 os._exit(0)

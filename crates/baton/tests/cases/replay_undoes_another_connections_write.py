@@ -48,6 +48,7 @@ for _ in range(300):
 time.sleep(2)
 got = Disk(uri).read(0, 4096)[0]
 say(repr(q.said()[-120:]), "block 0 has", got)
+must(answers == [0] or (not answers and not CONTROL), f"the overwrite got {answers}")
 if answers == [0] and got != 2:
     wrong("block 0 read as 1, 0, then 2 (acknowledged), and now 0 again: one zeroing has landed twice")
 os._exit(0)
