@@ -44,6 +44,12 @@ Not tried: rot in a bucket, a revocation's reading that counts for an hour, `mov
 | K41 and K42 | T1640, T1641, T1643 |
 | The chooser of targets | T1642 |
 | L1301 | L1680 |
+| L900, L906, L909 and H1149 | H1660, W1661, H1662, W1663, H1664, H1665 |
+| K995 and H973 | H1681, L1682, H1683 |
+
+T1640, T1641 and T1642 were then fixed, and no independent tester has tried those fixes. The rest are [open](../docs/KNOWN-ISSUES.md).
+
+**The last three rows come from a binary that was not true to its source.** It stood for 9009fe2f, but lacked at least [one fix](bugs/H1684-a-tested-binary-lacked-a-fix.md). Each of those finds has since got a case that is expected to fail. What passed on that binary says less.
 
 ## Leads
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+Fixed, but see [H1660](H1660-a-rebuild-after-a-disk-has-moved-stops-a-standby.md) and [H1662](H1662-a-killed-follower-wedges-a-standby.md).
 
 ## Who found it
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+Fixed, but for a rename that fails: see [H1662](H1662-a-killed-follower-wedges-a-standby.md).
 
 ## Who found it
 

@@ -22,4 +22,4 @@ None was built. The write should hold back others until its answer is recorded.
 
 ## Tests
 
-None yet. Only the tester's script shows it.
+The case [`replay_undoes_a_write_past_a_held_answer`](../../crates/baton/tests/cases/replay_undoes_a_write_past_a_held_answer.py) is expected to fail.

@@ -22,4 +22,4 @@ None was tried. File systems don't overlap their requests.
 
 ## Tests
 
-None.
+The case [`overlapping_writes_multiply_the_wait`](../../crates/baton/tests/cases/overlapping_writes_multiply_the_wait.py) is expected to fail. With disks of 4 MiB it waited 13.7 and 17.5 s, on a debug build.

@@ -2,7 +2,7 @@
 
 ## Status
 
-The refusal stays, and now names a way out that is tested. No release had it.
+Open. The refusal stays, and now names a way out that is tested. No release had it.
 
 ## Who found it
 
