@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+Fixed, unless libvirt lacks the hook, or the sockets' folder is on a disk.
 
 ## Who found it
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+The loss is fixed. In the one trial since, a retype to an encrypted type ended in `error`, with its source intact.
 
 ## Who found it
 

@@ -1,6 +1,6 @@
 # W329: a rollback to 0.2.0 can fill nodes that have room
 
-**Status:** open.
+**Status:** ended, since nothing can be rolled back to 0.2.0 any more.
 
 ## How it showed
 
