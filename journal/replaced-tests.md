@@ -1858,8 +1858,9 @@ Model-reviewed: each mark's words come from the assertion about its bug, and non
 | T1570 | Its words, "left: Ample", fit two assertions: that the store runs low, and that it becomes scarce. |
 | W1565 | It has no marked test. The one that it names passes, and takes the fence for granted. |
 
-## A replay's second connection
+## A replay's second connection, and a lone disk's claim
 
 | Test | What it does now | Review |
 | --- | --- | --- |
 | The cases `replay_undoes_…` (two) | The second reader found that a failed or unanswered overwrite passed. It must now succeed, unless a crash has closed its connection. | Not yet reviewed. |
+| `assert_destination_claims_alone`, in the controller's tests | Since [K996](bugs/K996-a-host-that-is-only-offered-a-volume-can-stop-it.md)'s fix a lone disk is locked too, so a claim that succeeds is answered with the key. It expects that answer, and also that the destination then owns the volume. | Not yet reviewed. |

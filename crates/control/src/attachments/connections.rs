@@ -575,10 +575,13 @@ mod tests {
         let grant = members.volumes[&VolumeId(1)].ownership.offered.as_ref().unwrap().grant;
         members.commit(VolumeId(1), Record::LiftHold(grant));
         let claim = members.commit(VolumeId(1), Record::Claim(grant));
+        // A lead disk answers its claim with the migration's key.
         assert!(
-            matches!(claim, Answer::Committed { outcome: Outcome::Applied, .. }),
+            matches!(claim, Answer::Committed { outcome: Outcome::Key(_), .. }),
             "neither host can write"
         );
+        let owner = members.volumes[&VolumeId(1)].ownership.owner.as_ref();
+        assert_eq!(owner.map(|it| it.grant), Some(grant));
     }
 
     /// W242. A rebuild takes a connection that it finds with no offer for a closed one.
