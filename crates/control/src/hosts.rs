@@ -123,6 +123,10 @@ impl Hosts {
 
     /// Refuses an attachment whose guest is stale, by its host's word. A host that is silent holds nothing up.
     pub async fn check_not_superseded(&self, attachment: &Attachment) -> Result<()> {
+        // An agent of 0.3.0 would hang up at the question.
+        if self.versions.in_force() < baton_proto::Version::VACANT_DESTINATIONS {
+            return Ok(());
+        }
         let host = Party::Host(HostId::named(&attachment.host));
         let ask =
             |generation| self.links.command_if_alive(host, Command::CheckVacant { generation });
