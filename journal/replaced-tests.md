@@ -1862,5 +1862,5 @@ Model-reviewed: each mark's words come from the assertion about its bug, and non
 
 | Test | What it does now | Review |
 | --- | --- | --- |
-| The cases `replay_undoes_…` (two) | The second reader found that a failed or unanswered overwrite passed. It must now succeed, unless a crash has closed its connection. | Not yet reviewed. |
-| `assert_destination_claims_alone`, in the controller's tests | Since [K996](bugs/K996-a-host-that-is-only-offered-a-volume-can-stop-it.md)'s fix a lone disk is locked too, so a claim that succeeds is answered with the key. It expects that answer, and also that the destination then owns the volume. | Not yet reviewed. |
+| The cases `replay_undoes_…` (two) | The second reader found that a failed or unanswered overwrite passed. It must now succeed, unless a crash has closed its connection. | Model-reviewed: stricter, since 2ce3e3d0 only adds a demand, and an error now fails. But after a crash any unanswered overwrite passes, with block 0 unjudged: nothing checks that its connection was closed. Only `control` demands an answer, and the suite does not run that. |
+| `assert_destination_claims_alone`, in the controller's tests | Since [K996](bugs/K996-a-host-that-is-only-offered-a-volume-can-stop-it.md)'s fix a lone disk is locked too, so a claim that succeeds is answered with the key. It expects that answer, and also that the destination then owns the volume. | Model-reviewed: as strict as before, and the check of the owner is new (51b15edc). The key also answers a repeated claim, but this grant is still on offer just before, so its claim is the first. A held, locked or fenced claim gets no key. |

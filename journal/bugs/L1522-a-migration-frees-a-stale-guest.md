@@ -18,7 +18,7 @@ Only that agent knew, and a destination gets a new generation.
 
 ## Fix
 
-A migration's beginning asks its source, and gets 409 if that has been superseded. It uses a command that 0.4.0 knows, so it works before the upgrade is finalised.
+A migration's beginning asks its source, and gets 409 if that has been superseded. It uses a command that 0.4.0 knows, so it works from version 21, but not at 20 ([H1571](H1571-an-old-agent-is-asked-what-it-cannot-read.md)).
 
 A source that is silent for a second holds nothing up, since a dead host's disks must be able to leave.
 
