@@ -35,3 +35,18 @@ The last two workloads ran later, with waits of 10, 2 and 2 s against 6, 2 and 5
 - **The peak is worse.** All three new runs are behind both calm runs of the old build, in p99 and in CPU. That is not traced. [The shorter sleeps](needless-spins-and-sleeps.md) are the first suspect, since they were not timed at the peak.
 - The bursts vary too much to rank. In `noisy` each build had one run with waits of seconds, which spared the web VMs. The new one's was twice as long, and neither was traced.
 - 0.3.0 did not run here. [By the earlier ratios](release-0.4.0-figures.md), IOPS for each core are now 0.96 of its in the drain, 0.95 at the peak, and 1.02 through faults. So only the last loss is won back.
+
+## After the chooser, the agent's helper and waits for overlapping writes
+
+The same machine and method, three runs each in turns, with no violation or error. 2ce3e3d0 was built with 227ffba3's profile, so its changed functions had none.
+In the first round the host took most of the CPU from both older builds, so those runs say nothing of them.
+
+| | 2835598b | 227ffba3 | 2ce3e3d0 |
+| --- | --- | --- | --- |
+| `drain`: write p99, ms | | 182, 1.53, 1.46 | 1.81, 1.64, 1.62 |
+| IOPS per busy core | | 2,005, 2,744, 2,788 | **2,559, 2,535, 2,508** |
+| `peak`: write p99, ms | 10,207, 2.97, 2.82 | 15,794, 3.02, 3.06 | **7.99,** 3.28, 3.03 |
+| IOPS per busy core | 3,894, 4,067, 4,186 | 3,521, 4,016, 3,983 | **3,344, 3,682, 3,817** |
+
+Those fixes cost about 8% of the IOPS per busy core, and 10% of the drain's p99. That is not traced: the stale profile and `frontend/overlaps.rs`, which each write passes, are the first suspects.
+The peak's p99 of 227ffba3 was 5% over 0.4.0's in the two sound rounds, where d5c917a0's had been 24% over.

@@ -22,7 +22,7 @@ The question is asked only from version 21.
 
 ## What it cost
 
-At version 20 a superseded guest can still be migrated, as in L1522.
+At version 20 a superseded guest can still be migrated, as in L1522, and a repeated attach gets no 409.
 
 ## Tests
 
