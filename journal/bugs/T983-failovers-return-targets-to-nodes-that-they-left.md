@@ -31,3 +31,7 @@ No message and no wait. In a cluster of three, the node that has never lost the 
 
 In the simulator, `a_failover_goes_back_to_no_node_that_the_target_has_left`, `a_failover_avoids_a_drained_node_but_never_waits_for_another` and `a_sick_nodes_targets_spread`.
 In the case [`return_by_failover`](../../crates/baton/tests/cases/return_by_failover.sh) the sick node's 100 targets went 45 and 55 to the others, and none went back.
+
+## What is left
+
+The longer log still wins a failover, even on a drained node or a former target. That stays a known issue, with no marked test.
